@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"path/filepath"
 
 	"github.com/lumen-archive/lumen/internal/disk"
@@ -45,13 +46,19 @@ func divideQuota(config *Config) diskBudget {
 	if config.ProviderLimit != 0 {
 		return diskBudget{chunkBytes: availableBytes, recordLimit: config.ProviderLimit}
 	}
-	share := min(max(config.Quota/8, minTableBytes), provider.DefaultLimit*bytesPerRecord)
+	share := computeTableShare(config.Quota)
 	// The table of e0607f3 takes up to half of the share, and the rest from chunks.
 	legacyBytes := getFileSize(config.FS, filepath.Join(config.DataDirectory, ProvidersFileName))
 	tableBytes := max(share-legacyBytes, share/2)
 	// A table from a larger quota keeps its space.
 	recordBytes := legacyBytes + max(tableBytes, sumFileSizes(config.FS, filepath.Join(config.DataDirectory, RecordsDirectoryName)))
 	return diskBudget{chunkBytes: max(availableBytes-recordBytes, 0), tableBytes: int(tableBytes), recordLimit: int(share / bytesPerRecord)}
+}
+
+// computeTableShare returns an eighth of a small quota, and a thirty-second of a large one, up to provider.DefaultLimit.
+func computeTableShare(quota int64) int64 {
+	const mediumShare = 2_000_000 * bytesPerRecord
+	return min(max(min(quota/8, mediumShare), quota/32, minTableBytes), provider.DefaultLimit*bytesPerRecord, math.MaxInt)
 }
 
 // getFileSize returns 0 for a missing file.

@@ -79,7 +79,7 @@ func (n *Node) GetStatus() Status {
 	if n.store != nil {
 		usage := n.store.GetUsage()
 		status.ChunkCount, status.UsedBytes, status.Quota = usage.ChunkCount, usage.UsedBytes, usage.Quota
-		status.ProviderRecordCount, status.StorageError = n.providers.CountRecords(), n.store.Err()
+		status.ProviderRecordCount, status.StorageError = n.providers.CountRecords(), n.store.GetDiskError()
 		status.CorruptChunkCount = usage.CorruptCount
 		status.DamagedChunkCount = usage.DamagedCount
 		status.SetAsideChunkCount = n.store.CountSetAside()
@@ -94,7 +94,7 @@ func (n *Node) GetStatus() Status {
 			status.CaughtUp = n.isRecordTableCaughtUp()
 			status.MemberCount = n.countNeighborhood()
 		}
-		status.CaughtUp = status.CaughtUp && n.voters.IsCaughtUp()
+		status.CaughtUp = status.CaughtUp && n.voters.IsCaughtUp() && n.store.GetIndexError() == nil
 	}
 	return status
 }

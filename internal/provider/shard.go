@@ -31,6 +31,8 @@ type shard struct {
 	// holders has indexes of publicKeys.
 	holders    []uint16
 	publicKeys []identity.PublicKey
+	// isHolder says, for each of publicKeys, whether an entry has its receipt.
+	isHolder []bool
 	// fileSize is where the next frame goes. liveSize is the size of the frames of entries.
 	fileSize, liveSize int
 	// isSynced means that the file ends at fileSize, and that it and its name are durable.
@@ -127,8 +129,12 @@ func (s *shard) replaceEntries(entries []entry) *shard {
 	result := *s
 	result.entries = entries
 	result.liveSize = 0
+	result.isHolder = make([]bool, len(s.publicKeys))
 	for index := range entries {
 		result.liveSize += int(entries[index].frameSize)
+		for _, keyIndex := range s.listHolderIndexes(&entries[index]) {
+			result.isHolder[keyIndex] = true
+		}
 	}
 	return &result
 }

@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// DefaultLimit is about 400 MB of disk, and over four times a node's share of 60 million chunks
-	// in a network of 20,000.
-	DefaultLimit = 2_000_000
+	// DefaultLimit is about 1.4 GB of disk and 90 MB of memory, and over twice a node's share of 2 billion chunks
+	// in a network of 100,000.
+	DefaultLimit = 8_000_000
 	// writeErrorTTL is how long a failed write is reported if no other write follows.
 	writeErrorTTL = time.Minute
 )

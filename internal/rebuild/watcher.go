@@ -16,6 +16,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
 )
 
 const (
@@ -27,6 +29,8 @@ const (
 	minPassInterval = 30 * time.Second
 	// readDelay precedes each read of a chunk that may be a list.
 	readDelay = 50 * time.Millisecond
+	// A pass sleeps for stepDelay after each stepLength keys, so that one over 5 million takes 0.1% of a core.
+	stepLength, stepDelay = 4096, time.Second
 	// maxCachedChunks bounds each of the watcher's caches.
 	maxCachedChunks = 1 << 14
 )
@@ -37,6 +41,8 @@ type watcher struct {
 	pace    probePace
 	limiter *rate.Limiter
 	probes  errgroup.Group
+	// idleTime is what the last read of the disk owes to its other users.
+	idleTime time.Duration
 	// otherChunks has the positions of stored chunks that have the size of a list, and are none.
 	otherChunks *lru.Cache[uint64, struct{}]
 	// otherCopies has the other copy of each stored list, by the latter's position. The zero Ref means that it is unknowable.
@@ -56,7 +62,12 @@ func (w *watcher) runPasses(ctx context.Context) {
 	start := chunk.Key(keyspace.Range{First: w.Random.Uint64()}.GetFirstKey())
 	interval := max(w.config.GetScanInterval(), minPassInterval)
 	for passIndex := w.Random.Uint64(); w.Endpoint.Throttle.Wait(ctx, interval/2+time.Duration(w.Random.Int64N(int64(interval)))); passIndex++ {
+		keyCount := 0
 		for key := range w.iterateKeysFrom(start) {
+			keyCount++
+			if keyCount%stepLength == 0 && !rpc.Sleep(ctx, stepDelay) {
+				break
+			}
 			size, _ := w.Store.GetSize(key)
 			position := keyspace.GetPosition(key)
 			if !parity.HasListSize(size) || w.otherChunks.Contains(position) {
@@ -65,7 +76,7 @@ func (w *watcher) runPasses(ctx context.Context) {
 			if isBackupTurn := (position+passIndex)%backupPassCount == 0; !isBackupTurn && !w.Repair.IsFirstHolder(key) {
 				continue
 			}
-			if !w.Endpoint.Throttle.Wait(ctx, readDelay) {
+			if !w.Endpoint.Throttle.Wait(ctx, max(readDelay, w.idleTime)) {
 				break
 			}
 			w.visitChunk(ctx, parity.Ref{Key: key, Size: size})
@@ -91,7 +102,9 @@ func (w *watcher) iterateKeysFrom(start chunk.Key) iter.Seq[chunk.Key] {
 }
 
 func (w *watcher) visitChunk(ctx context.Context, own parity.Ref) {
+	startTime := time.Now()
 	list, err := w.readOwnList(own)
+	w.idleTime = store.ComputeIdleTime(time.Since(startTime))
 	if errors.Is(err, errNoList) {
 		w.otherChunks.Add(keyspace.GetPosition(own.Key), struct{}{})
 	}
@@ -150,7 +163,7 @@ func (w *watcher) probeGroups(ctx context.Context, groups []parity.Group) {
 
 // waitForProbeTurn returns false if ctx ends.
 func (w *watcher) waitForProbeTurn(ctx context.Context) bool {
-	w.limiter.SetLimit(w.pace.updateRate(w.Repair.IsMassLoss(), time.Now()))
+	w.limiter.SetLimit(max(w.pace.updateRate(w.Repair.IsMassLoss(), time.Now()), computeMinRate(w.Store.GetUsage().ChunkCount)))
 	return w.limiter.Wait(ctx) == nil && w.Endpoint.Throttle.Wait(ctx, 0)
 }
 

@@ -100,11 +100,9 @@ func (r *Replica) NewScanner(absent AbsentSet) Scanner {
 func newHolderScanner(table *provider.Table, holder identity.PublicKey) Scanner {
 	needsAuthorization := !table.IsAuthorized(identity.PublicKey{})
 	return func(region keyspace.Set, visit func(chunk.Key, Digest) bool) error {
-		return table.Scan(region, func(entry *provider.IndexEntry) bool {
-			switch {
-			case !slices.Contains(entry.Holders, provider.GetHolderTag(holder)):
-				return true
-			case needsAuthorization && entry.Publisher == identity.PublicKey{}:
+		isHolder := func(tag provider.HolderTag) bool { return tag == provider.GetHolderTag(holder) }
+		return table.GetIndex().ScanHeldBy(region, isHolder, func(entry *provider.IndexEntry) bool {
+			if needsAuthorization && entry.Publisher == (identity.PublicKey{}) {
 				return visit(entry.Key, Digest{})
 			}
 			return visit(entry.Key, GetKeyDigest(entry.Key))

@@ -184,8 +184,9 @@ func (s *Service) dropOwnStaleReceipts() {
 	}
 	var keys []chunk.Key
 	// After an error, the table still copies the withdrawals from its neighbors.
-	_ = s.Table.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool {
-		if slices.Contains(entry.Holders, provider.GetHolderTag(self)) && isStale(entry.Key) {
+	isSelf := func(tag provider.HolderTag) bool { return tag == provider.GetHolderTag(self) }
+	_ = s.Table.GetIndex().ScanHeldBy(keyspace.Set{keyspace.All}, isSelf, func(entry *provider.IndexEntry) bool {
+		if isStale(entry.Key) {
 			keys = append(keys, entry.Key)
 		}
 		return true

@@ -27,6 +27,8 @@ const (
 	sourceCount = 3
 	// antiEntropyInterval is how often the node compares its records with those of one random neighbor.
 	antiEntropyInterval = time.Minute
+	// maxComparedKeys bounds one such comparison to about 30 ms of hashing. It covers the whole table of a node of the archive.
+	maxComparedKeys = 128 << 10
 	// voterProbeTimeout bounds a call of AreVotersReachable, which delays the copier.
 	voterProbeTimeout = 5 * time.Second
 )
@@ -276,7 +278,8 @@ func (s *Service) compareWithNeighbor(ctx context.Context, meter *trafficMeter) 
 		for _, source := range s.fetchStatuses(ctx, meter, sources[index:index+1]) {
 			// A full table differs from this one, however often they are compared.
 			if !source.Full {
-				_ = s.pullRecords(ctx, meter, source, region.Intersect(source.Active)) // The next comparison is the retry.
+				window := s.Table.GetIndex().DrawWindow(region.Intersect(source.Active), maxComparedKeys, s.forkRandom().IntN)
+				_ = s.pullRecords(ctx, meter, source, window) // The next comparison is the retry.
 				return
 			}
 			fullCount++

@@ -124,24 +124,23 @@ func getDropAbsence(holderCount, presentCount int, isAuthorized bool, absenceTim
 }
 
 func (s *Service) dropDepartedHolders() error {
-	states := make(map[provider.HolderTag]holderState)
+	index, states := s.Table.GetIndex(), make(map[provider.HolderTag]holderState)
+	for _, holder := range index.ListHolders() {
+		tag := provider.GetHolderTag(holder)
+		states[tag] = s.observeHolder(tag)
+	}
+	hasDeparted := func(holder provider.HolderTag) bool {
+		return states[holder].absence >= departureFactor*s.AbsenceTimeout
+	}
 	var keys []chunk.Key
 	dropAbsences := make(map[chunk.Key]time.Duration)
-	scanErr := s.Table.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool {
+	scanErr := index.ScanHeldBy(keyspace.Set{keyspace.All}, hasDeparted, func(entry *provider.IndexEntry) bool {
 		presentCount, longest := 0, time.Duration(0)
 		for _, holder := range entry.Holders {
-			state, isCached := states[holder]
-			if !isCached {
-				state = s.observeHolder(holder)
-				states[holder] = state
-			}
-			if state.isPresent {
+			if states[holder].isPresent {
 				presentCount++
 			}
-			longest = max(longest, state.absence)
-		}
-		if longest < departureFactor*s.AbsenceTimeout {
-			return true
+			longest = max(longest, states[holder].absence)
 		}
 		if limit := getDropAbsence(len(entry.Holders), presentCount, s.Table.IsAuthorized(entry.Publisher), s.AbsenceTimeout); longest >= limit {
 			keys = append(keys, entry.Key)
@@ -163,6 +162,9 @@ func (s *Service) observeHolder(holder provider.HolderTag) holderState {
 }
 
 func (s *Service) expireWithdrawals() error {
+	if s.Table.GetStatus().WithdrawalCount == 0 {
+		return nil
+	}
 	var keys []chunk.Key
 	scanErr := s.Table.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool {
 		if entry.WithdrawalCount > 0 {

@@ -18,6 +18,8 @@ const (
 	maxSpotCheckBytes = int64(backgroundRate * spotCheckInterval / time.Second * 2 / 3)
 	// maxSpotCheckRegions bounds a check that causes no traffic, as on a node without peers.
 	maxSpotCheckRegions = 16
+	// maxSpotCheckKeys bounds the stored keys of one region, for a large node in a small network.
+	maxSpotCheckKeys = 64 << 10
 )
 
 // spotChecker is the state of runSpotChecks.
@@ -77,17 +79,6 @@ func (s *spotChecker) checkRegions(ctx context.Context, meter *trafficMeter) {
 	}
 }
 
-// drawStoredKey returns a stored key of region, chosen uniformly.
-func (s *Service) drawStoredKey(region keyspace.Set) (drawn chunk.Key, isFound bool) {
-	random, count := s.forkRandom(), 0
-	for key := range s.iterateKeys(region) {
-		if count++; random.IntN(count) == 0 {
-			drawn = key
-		}
-	}
-	return drawn, count > 0
-}
-
 // checkRecordsNear compares the store with one table near key, and passes any correction on to the others.
 // It returns the keys that it has compared, which include key.
 func (s *spotChecker) checkRecordsNear(ctx context.Context, meter *trafficMeter, key chunk.Key) (checked keyspace.Set) {
@@ -97,13 +88,13 @@ func (s *spotChecker) checkRecordsNear(ctx context.Context, meter *trafficMeter,
 	suspectedKeys := []chunk.Key{key}
 	checked = keyspace.NewPositionSet(suspectedKeys)
 	if table := s.drawCompleteTable(ctx, meter, key); table != nil {
+		checked = s.limitAround(table.Active, key, maxSpotCheckKeys)
 		// What a failed comparison has corrected is still passed on. The next check is the retry.
 		_ = meter.runExchange(ctx, table, func(x *exchange) error {
-			_, err := source.updateTable(x, table.Active, table.Active)
+			_, err := source.updateTable(x, checked, checked)
 			return err
 		})
 		suspectedKeys = source.listCorrections(published, reinstated, withdrawn)
-		checked = table.Active
 	}
 	if len(source.listCorrections(reinstated)) > 0 || len(suspectedKeys) > pushBatchSize {
 		// The tables of other keys are probably wrong too.

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"sync"
@@ -9,29 +8,32 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/provider"
 )
 
 const (
-	// maxCoholders leaves room for replacements beside holders that may return, in an entry of 32 bytes.
+	// maxCoholders leaves room for replacements beside holders that may return.
 	maxCoholders = 11
-	// maxCoholderNodes bounds the distinct nodes in the index. A node of the archive has a few hundred, and
-	// one with 5 million chunks up to 12,000.
-	maxCoholderNodes = 1 << 15
-	// indexShardCount bounds the entries that an insertion moves, and that a scan visits under the lock.
-	indexShardCount = 256
+	// maxCoholderNodes bounds the distinct nodes in the index, and exceeds the size of any supported network. A node
+	// of the archive has a few hundred, and one with 5 million chunks up to 12,000.
+	maxCoholderNodes = 1 << 17
+	// maxChangedPositions bounds the changes that wait for a scan. After more, the scan assesses every chunk.
+	maxChangedPositions = 128 << 10
 )
 
 // nodeNumber is an index into coholderIndex.nodes, plus 1.
-type nodeNumber uint16
+type nodeNumber uint32
 
 // indexEntry has the co-holders of the stored chunk whose key has the given position.
 type indexEntry struct {
 	position uint64
-	// numbers ends with its unused elements, which are 0.
+	// numbers is in ascending order, and ends with its unused elements, which are 0.
 	numbers [maxCoholders]nodeNumber
 	// isLearned is false while the entry has only the co-holders that have named themselves.
 	isLearned bool
 }
+
+func (e *indexEntry) isEmpty() bool { return !e.isLearned && e.numbers[0] == 0 }
 
 func (e *indexEntry) listNumbers() []nodeNumber {
 	if end := slices.Index(e.numbers[:], 0); end >= 0 {
@@ -59,51 +61,44 @@ type coholderIndex struct {
 	// isStored is called under mu. The store drops a chunk before removeChunk is called.
 	isStored func(position uint64) bool
 
-	mu sync.Mutex
-	// shards are selected by the low bits of a position, since a node's chunks share the high ones. Each is sorted.
-	shards [indexShardCount][]indexEntry
+	mu      sync.Mutex
+	entries entryList
 	// Only compactIndex releases a number, so numbers are stable between its calls.
 	nodes       []indexedNode
 	numbers     map[identity.PublicKey]nodeNumber
 	freeNumbers []nodeNumber
 	// learnedCount counts the entries with isLearned. changeCount rises with every change.
-	learnedCount int
-	changeCount  uint64
+	learnedCount     int
+	changeCount      uint64
+	changedPositions []uint64
+	// checkedPosition is where removeUnstoredChunks continues.
+	checkedPosition uint64
 }
 
 func newCoholderIndex(isStored func(position uint64) bool) *coholderIndex {
 	return &coholderIndex{isStored: isStored, numbers: make(map[identity.PublicKey]nodeNumber)}
 }
 
-func compareEntryPosition(entry indexEntry, position uint64) int {
-	return cmp.Compare(entry.position, position)
-}
-
-// findEntryLocked returns an entry with no co-holders if position has none.
-func (x *coholderIndex) findEntryLocked(position uint64) indexEntry {
-	shard := x.shards[position%indexShardCount]
-	if index, isFound := slices.BinarySearchFunc(shard, position, compareEntryPosition); isFound {
-		return shard[index]
-	}
-	return indexEntry{position: position}
-}
-
-// storeEntryLocked replaces the entry of the same position. One that is neither learned nor has a co-holder is deleted.
+// storeEntryLocked replaces the entry of the same position. An empty one is deleted.
 func (x *coholderIndex) storeEntryLocked(entry indexEntry) {
-	previous := x.findEntryLocked(entry.position)
+	previous := x.entries.get(entry.position)
 	if previous == entry {
 		return
 	}
 	x.countChangeLocked(&previous, &entry)
-	shard := &x.shards[entry.position%indexShardCount]
-	switch index, isFound := slices.BinarySearchFunc(*shard, entry.position, compareEntryPosition); {
-	case !isFound:
-		*shard = slices.Insert(*shard, index, entry)
-	case entry == indexEntry{position: entry.position}:
-		*shard = slices.Delete(*shard, index, index+1)
-	default:
-		(*shard)[index] = entry
+	x.entries.set(entry)
+	if len(x.changedPositions) < maxChangedPositions {
+		x.changedPositions = append(x.changedPositions, entry.position)
 	}
+}
+
+// takeChangedPositions returns the positions whose entries have changed since its last call.
+func (x *coholderIndex) takeChangedPositions() (_ []uint64, isComplete bool) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	positions := x.changedPositions
+	x.changedPositions = nil
+	return positions, len(positions) < maxChangedPositions
 }
 
 // countChangeLocked updates the summaries for the replacement of previous by next.
@@ -165,7 +160,7 @@ func (x *coholderIndex) updateEntry(position uint64, isLearned bool, update func
 	if !x.isStored(position) {
 		return
 	}
-	previous := x.findEntryLocked(position)
+	previous := x.entries.get(position)
 	entry := indexEntry{position: position, isLearned: isLearned || previous.isLearned}
 	numbers := entry.numbers[:0]
 	for _, key := range update(x.appendKeysLocked(nil, &previous)) {
@@ -196,7 +191,7 @@ func (x *coholderIndex) removeCoholder(position uint64, node identity.PublicKey)
 func (x *coholderIndex) removeChunk(key chunk.Key) []identity.PublicKey {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	entry := x.findEntryLocked(keyspace.GetPosition(key))
+	entry := x.entries.get(keyspace.GetPosition(key))
 	x.storeEntryLocked(indexEntry{position: entry.position})
 	return x.appendKeysLocked(nil, &entry)
 }
@@ -205,7 +200,7 @@ func (x *coholderIndex) removeChunk(key chunk.Key) []identity.PublicKey {
 func (x *coholderIndex) appendCoholders(nodes []identity.PublicKey, key chunk.Key) ([]identity.PublicKey, bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	entry := x.findEntryLocked(keyspace.GetPosition(key))
+	entry := x.entries.get(keyspace.GetPosition(key))
 	return x.appendKeysLocked(nodes, &entry), entry.isLearned
 }
 
@@ -219,6 +214,12 @@ func (x *coholderIndex) findNode(key identity.PublicKey) indexedNode {
 	return indexedNode{}
 }
 
+func (x *coholderIndex) getNode(number nodeNumber) indexedNode {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.nodes[number-1]
+}
+
 // findSample returns the position of a chunk that node shares, if possible the newest: a restored disk lacks that first.
 func (x *coholderIndex) findSample(node identity.PublicKey) (position uint64, isFound bool) {
 	x.mu.Lock()
@@ -227,7 +228,7 @@ func (x *coholderIndex) findSample(node identity.PublicKey) (position uint64, is
 		x.mu.Unlock()
 		return 0, false
 	}
-	newest := x.findEntryLocked(x.nodes[number-1].newestPosition)
+	newest := x.entries.get(x.nodes[number-1].newestPosition)
 	x.mu.Unlock()
 	if slices.Contains(newest.numbers[:], number) {
 		return newest.position, true
@@ -241,14 +242,17 @@ func (x *coholderIndex) findSample(node identity.PublicKey) (position uint64, is
 	return 0, false
 }
 
-// iterateShared yields the positions of the chunks that node shares. It holds no lock while it yields.
-func (x *coholderIndex) iterateShared(node identity.PublicKey) iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		var positions []uint64
-		for shardIndex := range indexShardCount {
-			positions = x.appendShared(positions[:0], shardIndex, node)
-			for _, position := range positions {
-				if !yield(position) {
+// iterateEntries yields the entries from position first on, in ascending order. Unless isSelected is nil, they are those
+// that name a node for which it is true. It holds no lock while it yields, so an entry may have changed.
+func (x *coholderIndex) iterateEntries(first uint64, isSelected func(nodeNumber) bool) iter.Seq[*indexEntry] {
+	return func(yield func(*indexEntry) bool) {
+		var page []indexEntry
+		for next, isLast := first, false; !isLast; {
+			x.mu.Lock()
+			page, next, isLast = x.entries.appendPage(page[:0], next, isSelected)
+			x.mu.Unlock()
+			for index := range page {
+				if !yield(&page[index]) {
 					return
 				}
 			}
@@ -256,16 +260,46 @@ func (x *coholderIndex) iterateShared(node identity.PublicKey) iter.Seq[uint64] 
 	}
 }
 
-func (x *coholderIndex) appendShared(positions []uint64, shardIndex int, node identity.PublicKey) []uint64 {
+// iterateShared yields the positions of the chunks that node shares. It holds no lock while it yields.
+func (x *coholderIndex) iterateShared(node identity.PublicKey) iter.Seq[uint64] {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	number, shard := x.numbers[node], x.shards[shardIndex]
-	for index := 0; number > 0 && index < len(shard); index++ {
-		if slices.Contains(shard[index].numbers[:], number) {
-			positions = append(positions, shard[index].position)
+	if number := x.numbers[node]; number > 0 {
+		return x.iterateSharedWithAny([]nodeNumber{number})
+	}
+	return x.iterateSharedWithAny(nil)
+}
+
+// iterateHeldBy is iterateShared for several nodes.
+func (x *coholderIndex) iterateHeldBy(holders holderSet) iter.Seq[uint64] {
+	return x.iterateSharedWithAny(x.selectNumbers(func(key identity.PublicKey) bool { return holders[provider.GetHolderTag(key)] }))
+}
+
+func (x *coholderIndex) iterateSharedWithAny(numbers []nodeNumber) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		if len(numbers) == 0 {
+			return
+		}
+		isMember := make([]bool, slices.Max(numbers)+1)
+		for _, number := range numbers {
+			isMember[number] = true
+		}
+		isSelected := func(number nodeNumber) bool { return int(number) < len(isMember) && isMember[number] }
+		x.iterateEntries(0, isSelected)(func(entry *indexEntry) bool { return yield(entry.position) })
+	}
+}
+
+// selectNumbers calls isSelected with no lock held.
+func (x *coholderIndex) selectNumbers(isSelected func(identity.PublicKey) bool) (numbers []nodeNumber) {
+	keys := slices.DeleteFunc(x.listAll(), func(key identity.PublicKey) bool { return !isSelected(key) })
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, key := range keys {
+		if number := x.numbers[key]; number > 0 {
+			numbers = append(numbers, number)
 		}
 	}
-	return positions
+	return numbers
 }
 
 // listAll returns every node that has been a co-holder since the last compaction.
@@ -287,18 +321,19 @@ func (x *coholderIndex) countLearned() int {
 	return x.learnedCount
 }
 
-// compactIndex forgets the nodes that hasDeparted selects or no entry names, and any chunk whose removal has
-// not been reported. It must not run concurrently with itself or appendIndex.
+// compactIndex forgets the nodes that hasDeparted selects or no entry names, and checks the next entries for
+// chunks whose removal has not been reported. It must not run concurrently with itself or writeIndex.
 func (x *coholderIndex) compactIndex(hasDeparted func(identity.PublicKey) bool) {
-	departed := make(map[nodeNumber]bool)
-	for _, key := range slices.DeleteFunc(x.listAll(), func(key identity.PublicKey) bool { return !hasDeparted(key) }) {
-		x.mu.Lock()
-		departed[x.numbers[key]] = true
-		x.mu.Unlock()
+	departed, numbers := make(map[identity.PublicKey]bool), x.selectNumbers(hasDeparted)
+	for _, number := range numbers {
+		departed[x.getNode(number).key] = true
 	}
-	for shardIndex := range indexShardCount {
-		x.compactShard(shardIndex, departed)
+	for position := range x.iterateSharedWithAny(numbers) {
+		x.updateEntry(position, false, func(nodes []identity.PublicKey) []identity.PublicKey {
+			return slices.DeleteFunc(nodes, func(node identity.PublicKey) bool { return departed[node] })
+		})
 	}
+	x.removeUnstoredChunks(defaultSweepLength)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for index, node := range x.nodes {
@@ -310,18 +345,19 @@ func (x *coholderIndex) compactIndex(hasDeparted func(identity.PublicKey) bool) 
 	}
 }
 
-func (x *coholderIndex) compactShard(shardIndex int, departed map[nodeNumber]bool) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	isDeparted := func(number nodeNumber) bool { return departed[number] }
-	for _, entry := range slices.Clone(x.shards[shardIndex]) {
-		numbers := entry.listNumbers()
-		remaining := slices.DeleteFunc(numbers, isDeparted) // It zeroes the elements that it vacates.
-		switch {
-		case !x.isStored(entry.position):
-			x.storeEntryLocked(indexEntry{position: entry.position})
-		case len(remaining) < len(numbers):
-			x.storeEntryLocked(entry)
+// removeUnstoredChunks checks up to limit entries, from where its last call has stopped. Calls must not overlap.
+func (x *coholderIndex) removeUnstoredChunks(limit int) {
+	for entry := range x.iterateEntries(x.checkedPosition, nil) {
+		if limit == 0 {
+			x.checkedPosition = entry.position
+			return
 		}
+		limit--
+		x.mu.Lock()
+		if !x.isStored(entry.position) {
+			x.storeEntryLocked(indexEntry{position: entry.position})
+		}
+		x.mu.Unlock()
 	}
+	x.checkedPosition = 0
 }

@@ -1,25 +1,27 @@
 package repair
 
 import (
+	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/identity"
 )
 
-// The payload of coholdersFileName is big-endian. A node number of 0 is unused.
+// The payload of coholdersFileName is big-endian. Its nodes are numbered from 1, in their order. No release has written format 2.
 //
-//	format 2: entries ‖ nodes ‖ node count (2)
-//	  entry = position (8) ‖ learnedFlag + count (1) ‖ node numbers (2 each)
-//	  node  = public key (32) ‖ newest position (8)
+//	format 3: records, in which a node precedes its first entry, and entries are in ascending order
+//	  node  = nodeHeader (1) ‖ public key (32) ‖ newest position (8)
+//	  entry = learnedFlag + count (1) ‖ position (8) ‖ node numbers (an unsigned varint each)
 //	format 1: node count (2) ‖ public keys (32 each) ‖ entries
-//	  entry = position (8) ‖ 8 node numbers (2 each)
+//	  entry = position (8) ‖ 8 node numbers (2 each, 0 if unused)
 const (
-	coholdersFormat = 2
+	coholdersFormat = 3
 	learnedFlag     = 0x80
-	publicKeySize   = len(identity.PublicKey{})
-	encodedNodeSize = publicKeySize + 8
+	nodeHeader      = 0x40
 	// format1NumberCount is the number of node numbers in each entry of format 1.
 	format1NumberCount = 8
 )
@@ -30,124 +32,212 @@ func (x *coholderIndex) getChangeCount() uint64 {
 	return x.changeCount
 }
 
-// appendIndex appends the payload of format 2. It locks one shard at a time, so the nodes come last: an
-// entry can name one that was added meanwhile.
-func (x *coholderIndex) appendIndex(encoded []byte) []byte {
-	for shardIndex := range indexShardCount {
-		x.mu.Lock()
-		for _, entry := range x.shards[shardIndex] {
-			encoded = appendEntry(encoded, &entry)
+// writeIndex writes the payload of format 3. It holds no lock during a write.
+func (x *coholderIndex) writeIndex(output io.Writer) error {
+	var encoded []byte
+	savedNumbers := make(map[nodeNumber]uint64)
+	addNode := func(number nodeNumber) {
+		if savedNumbers[number] == 0 {
+			savedNumbers[number] = uint64(len(savedNumbers) + 1)
+			node := x.getNode(number)
+			encoded = binary.BigEndian.AppendUint64(append(append(encoded, nodeHeader), node.key[:]...), node.newestPosition)
 		}
-		x.mu.Unlock()
 	}
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	for _, node := range x.nodes {
-		encoded = binary.BigEndian.AppendUint64(append(encoded, node.key[:]...), node.newestPosition)
+	for _, number := range x.selectNumbers(func(identity.PublicKey) bool { return true }) {
+		addNode(number)
 	}
-	return binary.BigEndian.AppendUint16(encoded, uint16(len(x.nodes)))
+	for entry := range x.iterateEntries(0, nil) {
+		if _, err := output.Write(encoded); err != nil {
+			return err
+		}
+		encoded = encoded[:0]
+		numbers := entry.listNumbers()
+		for _, number := range numbers {
+			addNode(number)
+		}
+		header := byte(len(numbers))
+		if entry.isLearned {
+			header |= learnedFlag
+		}
+		encoded = binary.BigEndian.AppendUint64(append(encoded, header), entry.position)
+		for _, number := range numbers {
+			encoded = binary.AppendUvarint(encoded, savedNumbers[number])
+		}
+	}
+	_, err := output.Write(encoded)
+	return err
 }
 
-func appendEntry(encoded []byte, entry *indexEntry) []byte {
-	numbers := entry.listNumbers()
-	header := byte(len(numbers))
-	if entry.isLearned {
-		header |= learnedFlag
-	}
-	encoded = append(binary.BigEndian.AppendUint64(encoded, entry.position), header)
-	for _, number := range numbers {
-		encoded = binary.BigEndian.AppendUint16(encoded, uint16(number))
-	}
-	return encoded
+// indexDecoder fills an index that nothing else uses yet.
+type indexDecoder struct {
+	index *coholderIndex
+	input *bufio.Reader
+	nodes []indexedNode
+	// numbers has the number that index has given to each of nodes, or 0 until an entry names it.
+	numbers []nodeNumber
 }
 
 // decodeCoholders drops the entries of chunks that are no longer stored. It keeps their nodes, whose first
 // probes tell them of the restart.
-func decodeCoholders(format byte, encoded []byte, isStored func(position uint64) bool) (*coholderIndex, error) {
-	nodes, entries, err := splitPayload(format, encoded)
+func decodeCoholders(format byte, input *bufio.Reader, isStored func(position uint64) bool) (*coholderIndex, error) {
+	d := &indexDecoder{index: newCoholderIndex(isStored), input: input}
+	var err error
+	switch format {
+	case 1:
+		err = d.readFormat1()
+	case coholdersFormat:
+		err = d.readRecords()
+	default:
+		err = fmt.Errorf("format %d is not supported", format)
+	}
 	if err != nil {
 		return nil, err
 	}
-	x := newCoholderIndex(isStored)
-	for len(entries) > 0 {
-		entry, size, err := x.decodeEntry(format, entries, nodes)
+	for index, number := range d.numbers {
+		if newest := d.nodes[index].newestPosition; number > 0 && newest != 0 {
+			d.index.nodes[number-1].newestPosition = newest
+		}
+	}
+	d.index.changeCount = 0
+	d.index.changedPositions = nil
+	return d.index, nil
+}
+
+// readBytes returns a slice that is valid until the next read. Its error is io.EOF only if no byte is left.
+func (d *indexDecoder) readBytes(size int) ([]byte, error) {
+	data, err := d.input.Peek(size)
+	if errors.Is(err, io.EOF) && len(data) > 0 {
+		err = io.ErrUnexpectedEOF
+	}
+	_, _ = d.input.Discard(len(data)) // They are buffered.
+	return data, err
+}
+
+func (d *indexDecoder) readNode(hasNewestPosition bool) error {
+	size := len(identity.PublicKey{})
+	if hasNewestPosition {
+		size += 8
+	}
+	data, err := d.readBytes(size)
+	if err != nil {
+		return err
+	}
+	if len(d.nodes) == maxCoholderNodes {
+		return fmt.Errorf("the index has more than %d nodes", maxCoholderNodes)
+	}
+	node := indexedNode{key: identity.PublicKey(data)}
+	if hasNewestPosition {
+		node.newestPosition = binary.BigEndian.Uint64(data[size-8:])
+	}
+	d.nodes = append(d.nodes, node)
+	d.numbers = append(d.numbers, 0)
+	return nil
+}
+
+// addNode adds the node that has savedNumber in the file to entry, which has room for it.
+func (d *indexDecoder) addNode(entry *indexEntry, savedNumber uint64) error {
+	if savedNumber < 1 || savedNumber > uint64(len(d.nodes)) {
+		return fmt.Errorf("an entry names node %d of %d", savedNumber, len(d.nodes))
+	}
+	number := &d.numbers[savedNumber-1]
+	if *number == 0 {
+		*number = d.index.assignNumberLocked(d.nodes[savedNumber-1].key)
+	}
+	if numbers := entry.listNumbers(); !slices.Contains(numbers, *number) {
+		slices.Sort(append(numbers, *number))
+	}
+	return nil
+}
+
+func (d *indexDecoder) readFormat1() error {
+	var nodeCount uint16
+	if err := binary.Read(d.input, binary.BigEndian, &nodeCount); err != nil {
+		return err
+	}
+	for range nodeCount {
+		if err := d.readNode(false); err != nil {
+			return err
+		}
+	}
+	for {
+		data, err := d.readBytes(8 + 2*format1NumberCount)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
 		if err != nil {
-			return nil, err
+			return err
 		}
-		entries = entries[size:]
-		if shard := &x.shards[entry.position%indexShardCount]; isStored(entry.position) && entry != (indexEntry{position: entry.position}) {
-			*shard = append(*shard, entry)
+		entry := indexEntry{position: binary.BigEndian.Uint64(data), isLearned: true}
+		for field := range slices.Chunk(data[8:], 2) {
+			if savedNumber := binary.BigEndian.Uint16(field); savedNumber > 0 {
+				err = errors.Join(err, d.addNode(&entry, uint64(savedNumber)))
+			}
 		}
-	}
-	for shardIndex, shard := range x.shards {
-		slices.SortFunc(shard, func(a, b indexEntry) int { return compareEntryPosition(a, b.position) })
-		shard = slices.CompactFunc(shard, func(a, b indexEntry) bool { return a.position == b.position })
-		for index := range shard {
-			x.countChangeLocked(new(indexEntry), &shard[index])
+		if err != nil {
+			return err
 		}
-		x.shards[shardIndex] = shard
-	}
-	for _, node := range nodes {
-		if number := x.numbers[node.key]; number > 0 && node.newestPosition != 0 {
-			x.nodes[number-1].newestPosition = node.newestPosition
+		if d.index.isStored(entry.position) {
+			d.index.storeEntryLocked(entry)
 		}
 	}
-	x.changeCount = 0
-	return x, nil
 }
 
-// splitPayload returns the nodes of a payload, and its encoded entries.
-func splitPayload(format byte, encoded []byte) (nodes []indexedNode, entries []byte, err error) {
-	if len(encoded) < 2 {
-		return nil, nil, fmt.Errorf("index of %d bytes has no node count", len(encoded))
-	}
-	nodeSize, count, rest := encodedNodeSize, encoded[len(encoded)-2:], encoded[:len(encoded)-2]
-	if format == 1 {
-		nodeSize, count, rest = publicKeySize, encoded[:2], encoded[2:]
-	}
-	nodeCount := int(binary.BigEndian.Uint16(count))
-	tableSize := nodeCount * nodeSize
-	if nodeCount > maxCoholderNodes || tableSize > len(rest) {
-		return nil, nil, fmt.Errorf("%d nodes exceed %d, or the remaining %d bytes", nodeCount, maxCoholderNodes, len(rest))
-	}
-	entries, table := rest[:len(rest)-tableSize], rest[len(rest)-tableSize:]
-	if format == 1 {
-		table, entries = rest[:tableSize], rest[tableSize:]
-	}
-	for data := range slices.Chunk(table, nodeSize) {
-		node := indexedNode{key: identity.PublicKey(data)}
-		if format != 1 {
-			node.newestPosition = binary.BigEndian.Uint64(data[publicKeySize:])
+func (d *indexDecoder) readRecords() error {
+	var batch []indexEntry
+	for previous, isFirst := uint64(0), true; ; {
+		header, err := d.input.ReadByte()
+		if errors.Is(err, io.EOF) {
+			d.index.entries.appendEntries(batch)
+			return nil
 		}
-		nodes = append(nodes, node)
-	}
-	return nodes, entries, nil
-}
-
-// decodeEntry returns the first of entries, with the numbers that x assigns to its nodes, and its encoded size.
-func (x *coholderIndex) decodeEntry(format byte, entries []byte, nodes []indexedNode) (entry indexEntry, size int, err error) {
-	start, count, isLearned := 8, format1NumberCount, true
-	if format != 1 && len(entries) > 8 {
-		start, count, isLearned = 9, int(entries[8]&^learnedFlag), entries[8]&learnedFlag != 0
-	}
-	size = start + 2*count
-	if size > len(entries) || count > maxCoholders {
-		return entry, 0, fmt.Errorf("an entry of %d nodes exceeds %d, or the remaining %d bytes", count, maxCoholders, len(entries))
-	}
-	entry = indexEntry{position: binary.BigEndian.Uint64(entries), isLearned: isLearned}
-	numbers := entry.numbers[:0]
-	for data := range slices.Chunk(entries[start:size], 2) {
-		savedNumber := int(binary.BigEndian.Uint16(data))
-		if savedNumber > len(nodes) {
-			return entry, 0, fmt.Errorf("an entry names node %d of %d", savedNumber, len(nodes))
+		if err != nil {
+			return err
 		}
-		if savedNumber == 0 {
+		if header == nodeHeader {
+			if err := d.readNode(true); err != nil {
+				return err
+			}
 			continue
 		}
-		if number := x.assignNumberLocked(nodes[savedNumber-1].key); !slices.Contains(numbers, number) {
-			numbers = append(numbers, number)
+		entry, err := d.readEntry(header)
+		if err != nil {
+			return err
+		}
+		if entry.position <= previous && !isFirst {
+			return fmt.Errorf("the entry of position %d follows that of %d", entry.position, previous)
+		}
+		previous = entry.position
+		isFirst = false
+		if entry.isEmpty() || !d.index.isStored(entry.position) {
+			continue
+		}
+		d.index.countChangeLocked(new(indexEntry), &entry)
+		batch = append(batch, entry)
+		if len(batch) == maxLeafLength {
+			d.index.entries.appendEntries(batch)
+			batch = batch[:0]
 		}
 	}
-	slices.Sort(numbers)
-	return entry, size, nil
+}
+
+func (d *indexDecoder) readEntry(header byte) (entry indexEntry, err error) {
+	count := int(header &^ learnedFlag)
+	if count > maxCoholders {
+		return entry, fmt.Errorf("an entry has %d nodes, expected at most %d", count, maxCoholders)
+	}
+	data, err := d.readBytes(8)
+	if err != nil {
+		return entry, err
+	}
+	entry = indexEntry{position: binary.BigEndian.Uint64(data), isLearned: header&learnedFlag != 0}
+	for range count {
+		savedNumber, err := binary.ReadUvarint(d.input)
+		if err == nil {
+			err = d.addNode(&entry, savedNumber)
+		}
+		if err != nil {
+			return entry, err
+		}
+	}
+	return entry, nil
 }

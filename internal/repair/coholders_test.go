@@ -1,23 +1,31 @@
 package repair
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
-	"flag"
-	"fmt"
 	"maps"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 )
 
 func isAlwaysStored(uint64) bool { return true }
+
+func encodePayload(index *coholderIndex) []byte {
+	var payload bytes.Buffer
+	_ = index.writeIndex(&payload) // A buffer takes every write.
+	return payload.Bytes()
+}
+
+func decodePayload(format byte, payload []byte, isStored func(uint64) bool) (*coholderIndex, error) {
+	return decodeCoholders(format, bufio.NewReader(bytes.NewReader(payload)), isStored)
+}
 
 func makeKeyAt(position uint64) (key chunk.Key) {
 	binary.BigEndian.PutUint64(key[:], position)
@@ -63,7 +71,7 @@ func TestIndexMatchesAModel(t *testing.T) {
 		random, nodes := rand.New(rand.NewPCG(seed, 0)), makeHolderKeys(20)
 		index, model := newCoholderIndex(isAlwaysStored), make(map[uint64][]identity.PublicKey)
 		for range 300 {
-			position, node := 1+random.Uint64N(20)*indexShardCount/4, nodes[random.IntN(len(nodes))]
+			position, node := 1+random.Uint64N(20), nodes[random.IntN(len(nodes))]
 			isNode := func(other identity.PublicKey) bool { return other == node }
 			switch operation := random.IntN(10); {
 			case operation < 5:
@@ -84,11 +92,38 @@ func TestIndexMatchesAModel(t *testing.T) {
 				}
 			default:
 				var err error
-				if index, err = decodeCoholders(coholdersFormat, index.appendIndex(nil), isAlwaysStored); err != nil {
+				if index, err = decodePayload(coholdersFormat, encodePayload(index), isAlwaysStored); err != nil {
 					t.Fatalf("seed %d: %v", seed, err)
 				}
 			}
 			assertIndexEquals(t, index, model, nodes)
+		}
+	}
+}
+
+// With few nodes, leaves split by their length, and with many by the nodes that they name.
+func TestIndexOfManyLeavesMatchesAModel(t *testing.T) {
+	for _, nodeCount := range []int{20, 2 * maxLeafNodes} {
+		random, nodes := rand.New(rand.NewPCG(1, 0)), makeHolderKeys(nodeCount)
+		index, model := newCoholderIndex(isAlwaysStored), make(map[uint64][]identity.PublicKey)
+		for _, setPercent := range []int{90, 50, 0, 0, 90} {
+			for range 6 * maxLeafLength {
+				position := random.Uint64N(4*maxLeafLength) << 52
+				if random.IntN(100) < setPercent {
+					first := random.IntN(nodeCount - maxCoholders)
+					model[position] = nodes[first : first+random.IntN(maxCoholders+1)]
+					index.setCoholders(makeKeyAt(position), model[position])
+				} else {
+					index.removeChunk(makeKeyAt(position))
+					delete(model, position)
+				}
+			}
+			restored, err := decodePayload(coholdersFormat, encodePayload(index), isAlwaysStored)
+			if err != nil {
+				t.Fatal(err)
+			}
+			assertIndexEquals(t, index, model, nodes[:20])
+			assertIndexEquals(t, restored, model, nodes[:20])
 		}
 	}
 }
@@ -98,7 +133,7 @@ func TestIndexHasNoEntryOfAChunkThatIsNotStored(t *testing.T) {
 	index.setCoholders(makeKeyAt(1), nodes[:1])
 	index.setCoholders(makeKeyAt(2), nodes)
 	index.setCoholders(makeKeyAt(3), nodes)
-	restored, err := decodeCoholders(coholdersFormat, index.appendIndex(nil), func(position uint64) bool { return position != 2 })
+	restored, err := decodePayload(coholdersFormat, encodePayload(index), func(position uint64) bool { return position != 2 })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -127,7 +162,7 @@ var format1Payload, _ = hex.DecodeString("0002" + "00000001" + strings.Repeat("0
 	"0000000000000102" + strings.Repeat("0000", 6) + "00010002" + "0000000000000002" + strings.Repeat("0000", 7) + "0002")
 
 func TestIndexOfFormat1IsRead(t *testing.T) {
-	index, err := decodeCoholders(1, format1Payload, isAlwaysStored)
+	index, err := decodePayload(1, format1Payload, isAlwaysStored)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -138,18 +173,18 @@ func TestIndexOfFormat1IsRead(t *testing.T) {
 func FuzzDecodeCoholders(f *testing.F) {
 	seed := newCoholderIndex(isAlwaysStored)
 	seed.setCoholders(chunk.Key{1}, makeHolderKeys(3))
-	f.Add(false, seed.appendIndex(nil))
+	f.Add(false, encodePayload(seed))
 	f.Add(true, format1Payload)
 	f.Fuzz(func(t *testing.T, isFormat1 bool, encoded []byte) {
 		format := byte(coholdersFormat)
 		if isFormat1 {
 			format = 1
 		}
-		index, err := decodeCoholders(format, encoded, isAlwaysStored)
+		index, err := decodePayload(format, encoded, isAlwaysStored)
 		if err != nil {
 			return
 		}
-		again, err := decodeCoholders(coholdersFormat, index.appendIndex(nil), isAlwaysStored)
+		again, err := decodePayload(coholdersFormat, encodePayload(index), isAlwaysStored)
 		if err != nil || again.countLearned() != index.countLearned() {
 			t.Fatalf("the index changed in a round trip, with error %v", err)
 		}
@@ -159,41 +194,4 @@ func FuzzDecodeCoholders(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestMeasureLargeIndex(t *testing.T) {
-	if flag.Lookup("measure").Value.String() != "true" {
-		t.Skip("takes minutes; run with -measure")
-	}
-	const chunkCount, nodeCount = 5_000_000, 12_000
-	measureHeap := func() uint64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return stats.HeapAlloc
-	}
-	measureTime := func(name string, run func()) {
-		startTime := time.Now()
-		run()
-		fmt.Printf("%s: %v\n", name, time.Since(startTime))
-	}
-	random, nodes, heapBytes := rand.New(rand.NewPCG(1, 0)), makeHolderKeys(nodeCount), measureHeap()
-	index := newCoholderIndex(isAlwaysStored)
-	measureTime("insert all", func() {
-		for range chunkCount {
-			first := random.IntN(nodeCount - 3)
-			index.setCoholders(makeKeyAt(random.Uint64()), nodes[first:first+4])
-		}
-	})
-	fmt.Printf("%d bytes of heap for each chunk\n", (measureHeap()-heapBytes)/chunkCount)
-	measureTime("probe all nodes", func() {
-		for _, node := range nodes {
-			index.findSample(node)
-			index.findNode(node)
-		}
-	})
-	measureTime("list one node's chunks", func() { _ = slices.Collect(index.iterateShared(nodes[100])) })
-	var encoded []byte
-	measureTime("encode", func() { encoded = index.appendIndex(nil) })
-	measureTime(fmt.Sprintf("decode %d bytes", len(encoded)), func() { _, _ = decodeCoholders(coholdersFormat, encoded, isAlwaysStored) })
 }

@@ -32,6 +32,9 @@ type Config struct {
 	Rate int64
 	// ScrubInterval is the running time in which every stored chunk is verified once.
 	ScrubInterval time.Duration
+	// SweepLength is how many keys a scan assesses besides those that a change concerns. Tests lower it, so that a few
+	// chunks are handled like those of a large node.
+	SweepLength int
 	// AuditInterval is how often a holder compares its chunks with their provider records. It also
 	// does so after each start.
 	AuditInterval time.Duration
@@ -62,6 +65,7 @@ func (c Config) WithDefaults() Config {
 	c.UrgentDelay = min(cmp.Or(c.UrgentDelay, DefaultUrgentDelay), c.AbsenceTimeout)
 	c.MaxReplicaCount = cmp.Or(c.MaxReplicaCount, placement.MaxReplicaCount)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
+	c.SweepLength = cmp.Or(c.SweepLength, defaultSweepLength)
 	c.AuditInterval = cmp.Or(c.AuditInterval, DefaultAuditInterval)
 	return c
 }

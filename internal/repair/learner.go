@@ -30,6 +30,7 @@ type learner struct {
 	findHolders func(context.Context, chunk.Key) ([]identity.PublicKey, error)
 	// waiting chunks are asked for in the next round, by when their writer has announced the receipts.
 	waiting []chunk.Key
+	sweep   sweep
 }
 
 // learnChunks is one round. A chunk that has no records gets an entry all the same, and so a survey.
@@ -42,23 +43,42 @@ func (l *learner) learnChunks(ctx context.Context) {
 			l.addCoholders(keyspace.GetPosition(key), true, holders...)
 		}
 	})
+	l.selectChunks()
+}
+
+// selectChunks learns what the node's own table knows about new chunks and the next ones of the sweep, and lets the others wait.
+func (l *learner) selectChunks() {
 	l.waiting = nil
-	chunkCount := l.store.GetUsage().ChunkCount
+	addedKeys, chunkCount := l.store.TakeAddedKeys(), l.store.GetUsage().ChunkCount
 	if l.index.countLearned() == chunkCount {
 		return
 	}
 	limit := max(chunkCount/int(maxLearningTime/l.config.GetScanInterval()), minLearningRequests)
+	isWaiting := make(map[chunk.Key]bool)
 	var coholders []identity.PublicKey
-	for key := range l.store.IterateKeys(chunk.Key{}) {
+	var firstSkipped *chunk.Key
+	selectChunk := func(key chunk.Key) {
 		var isLearned bool
-		if coholders, isLearned = l.index.appendCoholders(coholders[:0], key); isLearned {
-			continue
+		if coholders, isLearned = l.index.appendCoholders(coholders[:0], key); isLearned || isWaiting[key] {
+			return
 		}
-		if recorded := l.table.Find(key).Holders; len(recorded) > 1 {
+		switch recorded := l.table.Find(key).Holders; {
+		case len(recorded) > 1:
 			l.addCoholders(keyspace.GetPosition(key), true, recorded...)
-		} else if len(l.waiting) < limit {
+		case len(l.waiting) < limit:
+			isWaiting[key] = true
 			l.waiting = append(l.waiting, key)
+		case firstSkipped == nil:
+			firstSkipped = new(key)
 		}
+	}
+	for _, key := range addedKeys {
+		selectChunk(key)
+	}
+	firstSkipped = nil
+	l.sweep.visitKeys(newStoreIterator(l.store), max(l.config.SweepLength, limit), selectChunk)
+	if firstSkipped != nil {
+		l.sweep.next = keyspace.GetPosition(*firstSkipped)
 	}
 }
 

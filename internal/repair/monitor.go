@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -33,14 +34,43 @@ const (
 // own chunks. One goroutine owns it.
 type monitor struct {
 	*Service
-	recordedSchedule, storedSchedule reportSchedule
-	assessment                       assessment
+	recorded, stored scanner
+	severities       severityTracker
+	assessment       assessment
+	// unprobed has the positions of changed chunks that could not be assessed fully, since a holder was new.
+	unprobed []uint64
+}
+
+func newMonitor(s *Service) *monitor {
+	schedule := reportSchedule{maxInterval: int(max(s.config.AbsenceTimeout/4/s.config.GetScanInterval(), staggerScans))}
+	records := tableKeys{s.Table}
+	return &monitor{
+		Service:  s,
+		recorded: scanner{iterateKeys: records.iterateKeys, iterateHeldBy: records.iterateHeldBy, sweepLength: s.config.SweepLength, schedule: schedule},
+		stored:   scanner{iterateKeys: newStoreIterator(s.Store), iterateHeldBy: s.coholders.iterateHeldBy, sweepLength: s.config.SweepLength, schedule: schedule},
+	}
+}
+
+// tableKeys adapts a provider table to a scanner. The table reports its own faults.
+type tableKeys struct{ table *provider.Table }
+
+func (t tableKeys) iterateKeys(first uint64) iter.Seq[chunk.Key] {
+	return func(yield func(chunk.Key) bool) {
+		_ = t.table.Scan(keyspace.Set{{First: first, Last: keyspace.All.Last}}, func(entry *provider.IndexEntry) bool { return yield(entry.Key) })
+	}
+}
+
+func (t tableKeys) iterateHeldBy(holders holderSet) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		isSelected := func(tag provider.HolderTag) bool { return holders[tag] }
+		_ = t.table.GetIndex().ScanHeldBy(keyspace.Set{keyspace.All}, isSelected, func(entry *provider.IndexEntry) bool {
+			return yield(keyspace.GetPosition(entry.Key))
+		})
+	}
 }
 
 func (s *Service) runMonitor(ctx context.Context) {
-	interval := s.config.GetScanInterval()
-	schedule := reportSchedule{maxInterval: int(max(s.config.AbsenceTimeout/4/interval, staggerScans))}
-	m := &monitor{Service: s, recordedSchedule: schedule, storedSchedule: schedule}
+	m, interval := newMonitor(s), s.config.GetScanInterval()
 	maxElapsed := 2*interval/ticksPerScan + probeTimeout
 	// After a gap, the states of holders are out of date until each has been probed again.
 	var staleUntil time.Time
@@ -64,42 +94,68 @@ func (s *Service) runMonitor(ctx context.Context) {
 		}
 		tickCount = 0
 		s.prober.trackHolders()
-		m.scanStoredChunks()
-		s.sendReports(ctx, m.scanRecords())
+		worsened := m.severities.findWorsened(m.listSeverities())
+		m.scanStoredChunks(worsened)
+		s.sendReports(ctx, m.scanRecords(worsened))
 	}
+}
+
+func (m *monitor) listSeverities() map[provider.HolderTag]int {
+	severities := make(map[provider.HolderTag]int)
+	for _, tag := range m.presence.listUnverified() {
+		if _, state := m.findHolderState(tag); m.policy.getSeverity(state) > 0 {
+			severities[tag] = m.policy.getSeverity(state)
+		}
+	}
+	return severities
 }
 
 // scanStoredChunks is the holder's side. It needs no provider table, and since every holder queues a
 // shortage in the end, those that finish their own share take over that of the slower ones.
-func (m *monitor) scanStoredChunks() {
-	m.storedSchedule.startScan()
-	a, livePeerCount := &m.assessment, m.Endpoint.Table.CountLive()
+func (m *monitor) scanStoredChunks(worsened holderSet) {
+	livePeerCount := m.Endpoint.Table.CountLive()
 	// This spares a network of servers a search of the routing table for each chunk.
 	hasHomeNodes := placement.HasHomeNodes(m.listKnownClosest(chunk.Key(m.Endpoint.Self.ID)))
-	for key := range m.Store.IterateKeys(chunk.Key{}) {
-		if !m.assessStoredChunk(a, key) {
-			continue
+	changed, isComplete := m.coholders.takeChangedPositions()
+	changed = append(changed, m.unprobed...)
+	slices.Sort(changed)
+	changed = slices.Compact(changed)
+	m.unprobed = nil
+	m.stored.scanKeys(scanChanges{holders: worsened, positions: changed, isIncomplete: !isComplete}, func(key chunk.Key) {
+		if !m.assessStoredChunk(&m.assessment, key) {
+			return
 		}
-		requiredCount := m.policy.CountMissing(placement.ReplicaCount, a.states)
-		missingCount := requiredCount
-		if m.canAddOptionalReplicas(a, livePeerCount) {
-			missingCount = m.policy.CountMissing(m.getReplicaCount(key), a.states)
-		}
-		targetCount := len(a.reachable) + missingCount
-		if missingCount == 0 {
-			if needsSpread := m.seemsConcentrated(key, a.reachable) || hasHomeNodes && m.lacksHomeNode(key, a); !needsSpread {
-				continue
+		if position := keyspace.GetPosition(key); m.assessment.hasUnprobedHolder && len(m.unprobed) < maxChangedPositions {
+			if _, isChanged := slices.BinarySearch(changed, position); isChanged {
+				m.unprobed = append(m.unprobed, position)
 			}
-			targetCount = placement.ReplicaCount
 		}
-		getDelay := func() int { return m.computeHolderDelay(key, a, requiredCount == 0 && missingCount > 0) }
-		if _, isDue := m.storedSchedule.observeShortage(key, missingCount, getDelay); isDue {
-			m.storedSchedule.recordReport(key)
-			if len(a.reachable) < placement.UrgentReplicaCount {
-				m.storedSchedule.limitDelay(key, urgentRetryScans)
-			}
-			m.enqueueChunk(key, len(a.reachable), targetCount)
+		m.scheduleRepair(key, livePeerCount, hasHomeNodes)
+	})
+}
+
+// scheduleRepair follows the assessment of a stored chunk.
+func (m *monitor) scheduleRepair(key chunk.Key, livePeerCount int, hasHomeNodes bool) {
+	a, schedule := &m.assessment, &m.stored.schedule
+	requiredCount := m.policy.CountMissing(placement.ReplicaCount, a.states)
+	missingCount := requiredCount
+	if m.canAddOptionalReplicas(a, livePeerCount) {
+		missingCount = m.policy.CountMissing(m.getReplicaCount(key), a.states)
+	}
+	targetCount := len(a.reachable) + missingCount
+	if missingCount == 0 {
+		if needsSpread := m.seemsConcentrated(key, a.reachable) || hasHomeNodes && m.lacksHomeNode(key, a); !needsSpread {
+			return
 		}
+		targetCount = placement.ReplicaCount
+	}
+	getDelay := func() int { return m.computeHolderDelay(key, a, requiredCount == 0 && missingCount > 0) }
+	if _, isDue := schedule.observeShortage(key, missingCount, getDelay); isDue {
+		schedule.recordReport(key)
+		if len(a.reachable) < placement.UrgentReplicaCount {
+			schedule.limitDelay(key, urgentRetryScans)
+		}
+		m.enqueueChunk(key, len(a.reachable), targetCount)
 	}
 }
 
@@ -150,29 +206,35 @@ func compareUrgency(a, b report) int { return a.reachableCount - b.reachableCoun
 
 // scanRecords is the record keeper's side. It notices withdrawals, and serves holders that do not
 // watch each other. It returns the reports that are due, most urgent first.
-func (m *monitor) scanRecords() (reports []report) {
-	m.recordedSchedule.startScan()
-	self := m.Endpoint.Self.ID
+func (m *monitor) scanRecords(worsened holderSet) (reports []report) {
+	self, schedule := m.Endpoint.Self.ID, &m.recorded.schedule
 	neighbors := m.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: 4 * routing.NeighborhoodSize})
-	// The table reports its own faults.
-	_ = m.Table.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool {
-		m.assessHolders(&m.assessment, entry.Holders)
-		reachable, missingCount := m.assessment.reachable, m.policy.CountMissing(placement.ReplicaCount, m.assessment.states)
-		if missingCount == 0 || len(reachable) == 0 {
-			return true
+	m.recorded.scanKeys(scanChanges{holders: worsened}, func(key chunk.Key) {
+		a := &m.assessment
+		a.tags = m.Table.GetIndex().AppendHolderTags(a.tags[:0], key)
+		m.assessHolders(a, a.tags)
+		missingCount := m.policy.CountMissing(placement.ReplicaCount, a.states)
+		if missingCount == 0 || len(a.reachable) == 0 {
+			return
 		}
-		attemptCount, isDue := m.recordedSchedule.observeShortage(entry.Key, missingCount, func() int { return computeKeeperDelay(entry.Key, self, neighbors) })
+		attemptCount, isDue := schedule.observeShortage(key, missingCount, func() int { return computeKeeperDelay(key, self, neighbors) })
 		if isDue {
-			reports = append(reports, newReport(entry.Key, reachable, missingCount, attemptCount))
+			reports = append(reports, newReport(key, a.reachable, missingCount, attemptCount))
 		}
-		return true
+		if len(reports) == 2*maxReportedKeys {
+			reports = selectMostUrgent(reports)
+		}
 	})
-	slices.SortStableFunc(reports, compareUrgency)
-	reports = reports[:min(len(reports), maxReportedKeys)]
+	reports = selectMostUrgent(reports)
 	for _, due := range reports {
-		m.recordedSchedule.recordReport(due.key)
+		schedule.recordReport(due.key)
 	}
 	return reports
+}
+
+func selectMostUrgent(reports []report) []report {
+	slices.SortStableFunc(reports, compareUrgency)
+	return reports[:min(len(reports), maxReportedKeys)]
 }
 
 // computeKeeperDelay returns the scans for which a keeper leaves a shortage to closer ones.

@@ -36,6 +36,17 @@ func (p Policy) isCounted(holder HolderState) bool {
 	return holder.Absence < p.AbsenceTimeout && !holder.IsLost
 }
 
+// getSeverity rises with each change of a holder that can raise the result of CountMissing.
+func (p Policy) getSeverity(holder HolderState) int {
+	switch {
+	case !p.isCounted(holder):
+		return 2
+	case holder.Absence >= p.UrgentDelay:
+		return 1
+	}
+	return 0
+}
+
 // CountMissing returns how many replicas to add to a chunk that should have replicaCount.
 func (p Policy) CountMissing(replicaCount int, holders []HolderState) int {
 	countedCount, recentCount := 0, 0

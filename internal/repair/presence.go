@@ -212,6 +212,18 @@ func (t *presenceTracker) listAbsences() map[identity.PublicKey]time.Duration {
 	return absences
 }
 
+// listUnverified returns the holders whose absence is not 0.
+func (t *presenceTracker) listUnverified() (tags []provider.HolderTag) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for tag, holder := range t.holders {
+		if holder.state != placement.Verified {
+			tags = append(tags, tag)
+		}
+	}
+	return tags
+}
+
 // restoreAbsence continues a timer of an earlier run. The holder is due for a thorough probe.
 func (t *presenceTracker) restoreAbsence(key identity.PublicKey, absence time.Duration) {
 	t.mu.Lock()

@@ -17,6 +17,8 @@ const (
 	// infrequentProbeCount is the number of probes in a base interval of a node with more peers. Each
 	// needs a handshake, and 2 kB, so that is the same traffic.
 	infrequentProbeCount = 128
+	// maxPacedPeers bounds the interval to 9 hours, whatever count a peer reports. More peers raise the rate instead.
+	maxPacedPeers = 1 << 15
 )
 
 // getProbeTick returns how often the prober looks for due probes: 19 s by default.
@@ -29,7 +31,7 @@ func (c Config) getProbeInterval(peerCount int) time.Duration {
 	if peerCount <= maxFrequentPeers {
 		return base
 	}
-	return base * time.Duration(min(peerCount, maxCoholderNodes)) / infrequentProbeCount
+	return base * time.Duration(min(peerCount, maxPacedPeers)) / infrequentProbeCount
 }
 
 // probe is a request to find out whether a holder is present.

@@ -5,9 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -105,7 +103,7 @@ func (p *prober) probeHolder(ctx context.Context, due probe) {
 	result := probeResult{route: called.route, isOutdated: called.isOutdated, membership: p.findMembership(due.contact.ID)}
 	if answer != nil {
 		result.bootID = answer.BootID
-		result.coholderCount = int(min(answer.CoholderCount, maxCoholderNodes))
+		result.coholderCount = int(min(answer.CoholderCount, maxPacedPeers))
 	}
 	p.presence.recordProbe(due, result, time.Now())
 	if answer != nil && request.Query != nil {
@@ -136,30 +134,10 @@ func (p *prober) expireReplacedHolders(ctx context.Context) {
 // trackHolders returns the recorded holders for which the tracker has no room.
 func (p *prober) trackHolders() (untracked []identity.PublicKey) {
 	self := p.getOwnContact()
-	recorded := p.listRecordedHolders()
+	recorded := p.table.GetIndex().ListHolders()
 	untracked = p.presence.setHolders(recorded, append(p.index.listAll(), self.Key))
 	p.presence.recordProbe(probe{contact: self}, probeResult{route: self}, time.Now())
 	return untracked
-}
-
-// listRecordedHolders returns every holder that the provider table names.
-func (p *prober) listRecordedHolders() (holders []identity.PublicKey) {
-	samples := make(map[provider.HolderTag]chunk.Key)
-	// A table that cannot be read names nobody.
-	_ = p.table.Scan(keyspace.Set{keyspace.All}, func(entry *provider.IndexEntry) bool {
-		for _, tag := range entry.Holders {
-			samples[tag] = entry.Key
-		}
-		return true
-	})
-	for tag, key := range samples {
-		for _, signer := range p.table.Find(key).Holders {
-			if provider.GetHolderTag(signer) == tag {
-				holders = append(holders, signer)
-			}
-		}
-	}
-	return holders
 }
 
 func (p *prober) findMembership(id identity.NodeID) membership {

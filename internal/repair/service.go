@@ -6,6 +6,7 @@ package repair
 import (
 	"context"
 	"log/slog"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"sync"
@@ -84,22 +85,22 @@ type Service struct {
 	// absences has the time at which a check confirmed that a holder does not answer.
 	absences *lru.Cache[identity.NodeID, time.Time]
 
-	presence    *presenceTracker
-	coholders   *coholderIndex
-	watcher     *watcher
-	prober      *prober
-	shortages   *shortageReporter
-	policy      Policy
-	massLosses  *massLossDetector
-	queue       *queue
-	budget      *budget
-	refusals    *lru.Cache[chunk.Key, refusal]
-	deferrals   *lru.Cache[chunk.Key, time.Time]
-	verifyGate  *rpc.Gate
-	verifyTurn  *semaphore.Weighted
-	failureLog  rate.Sometimes
-	drain       drainState
-	scrubCursor atomic.Pointer[chunk.Key]
+	presence   *presenceTracker
+	coholders  *coholderIndex
+	watcher    *watcher
+	prober     *prober
+	shortages  *shortageReporter
+	policy     Policy
+	massLosses *massLossDetector
+	queue      *queue
+	budget     *budget
+	refusals   *lru.Cache[chunk.Key, refusal]
+	deferrals  *lru.Cache[chunk.Key, time.Time]
+	verifyGate *rpc.Gate
+	verifyTurn *semaphore.Weighted
+	failureLog rate.Sometimes
+	drain      drainState
+	scrubber   *scrubber
 	// verifyStartTime is nil unless the request that has verifyTurn is reading.
 	verifyStartTime atomic.Pointer[time.Time]
 	// optionalRefusalTime is when the network last had no room for an optional replica, or nil.
@@ -114,7 +115,7 @@ type Service struct {
 	rewriters       *lru.Cache[chunk.Key, rewriterList]
 	rewriterSurveys chan chunk.Key
 
-	createdReplicas, createdBytes, scrubbedChunks atomic.Int64
+	createdReplicas, createdBytes atomic.Int64
 }
 
 // New loads the state of a storage node and registers its REPAIR handler. Nothing is sent until Run.
@@ -146,7 +147,8 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.failureLog.Interval = time.Minute
 	s.drain.slot = semaphore.NewWeighted(1)
 	s.drain.configuredQuota = s.Store.GetUsage().Quota
-	s.scrubCursor.Store(new(chunk.Key))
+	s.scrubber = &scrubber{store: s.Store, interval: s.config.ScrubInterval, logger: s.Logger, waitForTurn: s.Endpoint.Throttle.Wait}
+	s.scrubber.cursor.Store(new(store.Location))
 	if err := s.loadState(); err != nil {
 		s.Logger.Warn("relearning the state of repair", "error", err)
 	}
@@ -163,11 +165,11 @@ func (s *Service) Run(ctx context.Context) {
 		return
 	}
 	if s.hasUncheckedCoholders {
-		s.coholders.compactIndex(func(identity.PublicKey) bool { return false })
+		s.coholders.removeUnstoredChunks(math.MaxInt)
 	}
 	var group sync.WaitGroup
 	for _, run := range []func(context.Context){
-		s.unretireChunks, s.runWatcher, s.runMonitor, s.runScrubber, s.runSaver, s.runRebalancer,
+		s.unretireChunks, s.runWatcher, s.runMonitor, s.scrubber.runPasses, s.runSaver, s.runRebalancer,
 		s.marks.runRetries,
 	} {
 		group.Go(func() { run(ctx) })
@@ -184,7 +186,7 @@ func (s *Service) Run(ctx context.Context) {
 
 // GetStats returns a snapshot of a storage node's counters.
 func (s *Service) GetStats() Stats {
-	stats := Stats{CreatedReplicas: s.createdReplicas.Load(), CreatedBytes: s.createdBytes.Load(), ScrubbedChunks: s.scrubbedChunks.Load()}
+	stats := Stats{CreatedReplicas: s.createdReplicas.Load(), CreatedBytes: s.createdBytes.Load(), ScrubbedChunks: s.scrubber.readCount.Load()}
 	stats.QueuedChunks, stats.QueuedBytes = s.queue.measureBacklog()
 	stats.ExpectedDuration = s.budget.estimateDuration(stats.QueuedBytes + int64(stats.QueuedChunks)*proofSurveyBytes)
 	return stats

@@ -1,24 +1,30 @@
 package repair
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkfile"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
 )
 
 // Both files are a format number, a payload and the CRC-32 of the two. Either can be lost at the cost of time.
@@ -31,55 +37,102 @@ const (
 // savedTimers is the CBOR payload of timersFileName.
 type savedTimers struct {
 	AbsentSeconds map[identity.PublicKey]uint32 `cbor:"1,keyasint,omitempty"`
-	ScrubCursor   chunk.Key                     `cbor:"2,keyasint"`
+	ScrubbedKey   chunk.Key                     `cbor:"2,keyasint"`
 	// Addresses are where co-holders last answered.
-	Addresses map[identity.PublicKey]netip.AddrPort `cbor:"3,keyasint,omitempty"`
+	Addresses    map[identity.PublicKey]netip.AddrPort `cbor:"3,keyasint,omitempty"`
+	ScrubbedPart chunkfile.Part                        `cbor:"4,keyasint,omitempty"`
 }
 
-// readStateFile passes the payload of a file to decode, unless the file does not exist.
-func (s *Service) readStateFile(name string, maxFormat byte, decode func(format byte, payload []byte) error) error {
-	data, err := disk.ReadFile(s.FS, filepath.Join(s.Directory, name))
+// A large file takes few reads, and the smallest buffer holds any record.
+const minStateBufferSize, maxStateBufferSize, stateWriteSize = 64, 1 << 20, 32 << 10
+
+// stateFile is a file that is read and written as a stream, since it can have 100 MB.
+type stateFile struct {
+	fs   disk.FS
+	path string
+}
+
+func (s *Service) getStateFile(name string) stateFile {
+	return stateFile{s.FS, filepath.Join(s.Directory, name)}
+}
+
+// read passes the payload to decode, unless the file does not exist. What decode has read is intact only if read returns nil.
+func (f stateFile) read(decode func(format byte, payload *bufio.Reader) error) error {
+	file, err := f.fs.OpenFile(f.path, os.O_RDONLY, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	end := len(data) - crc32.Size
-	if end < 1 || data[0] < 1 || data[0] > maxFormat || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
-		return fmt.Errorf("%s is damaged, or not of format 1 to %d", name, maxFormat)
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
 	}
-	return decode(data[0], data[1:end])
+	end, checksum := max(info.Size()-crc32.Size, 0), crc32.NewIEEE()
+	input := bufio.NewReaderSize(io.TeeReader(io.NewSectionReader(file, 0, end), checksum), int(min(end+minStateBufferSize, maxStateBufferSize)))
+	format, err := input.ReadByte()
+	if err == nil {
+		err = decode(format, input)
+	}
+	var savedChecksum uint32
+	if err := cmp.Or(err, binary.Read(io.NewSectionReader(file, end, crc32.Size), binary.BigEndian, &savedChecksum)); err != nil {
+		return fmt.Errorf("%s is damaged: %w", f.path, err)
+	}
+	if savedChecksum != checksum.Sum32() {
+		return fmt.Errorf("%s has the wrong checksum", f.path)
+	}
+	return nil
 }
 
-// writeStateFile appends the checksum to data, which is the format number and the payload.
-func (s *Service) writeStateFile(name string, data []byte) error {
-	return disk.WriteFileAtomic(s.FS, filepath.Join(s.Directory, name), binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+func (f stateFile) write(format byte, encode func(payload io.Writer) error) error {
+	err := disk.ReplaceFileWith(f.fs, f.path, disk.WriteOptions{Mode: 0o600, Sync: true}, func(file io.Writer) error {
+		checksum := crc32.NewIEEE()
+		output := bufio.NewWriterSize(io.MultiWriter(file, checksum), stateWriteSize)
+		if err := cmp.Or(output.WriteByte(format), encode(output), output.Flush()); err != nil {
+			return err
+		}
+		_, err := file.Write(checksum.Sum(nil))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return f.fs.SyncDirectory(filepath.Dir(f.path))
 }
 
 // loadState must precede any concurrent use of s.
 func (s *Service) loadState() error {
-	timersErr := s.readStateFile(timersFileName, timersFormat, func(_ byte, payload []byte) error {
-		var timers savedTimers
-		if err := cbor.Unmarshal(payload, &timers); err != nil {
-			return err
+	var timers savedTimers
+	timersErr := s.getStateFile(timersFileName).read(func(format byte, payload *bufio.Reader) error {
+		if format != timersFormat {
+			return fmt.Errorf("format %d is not supported", format)
 		}
-		s.scrubCursor.Store(&timers.ScrubCursor)
-		for key, seconds := range timers.AbsentSeconds {
-			s.presence.restoreAbsence(key, time.Duration(seconds)*time.Second)
-		}
-		for key, address := range timers.Addresses {
-			s.presence.restoreAddress(key, address)
-		}
-		return nil
+		return cbor.NewDecoder(payload).Decode(&timers)
 	})
-	return errors.Join(timersErr, s.readStateFile(coholdersFileName, coholdersFormat, func(format byte, payload []byte) error {
-		index, err := decodeCoholders(format, payload, s.coholders.isStored)
-		if err == nil {
-			s.coholders = index
-		}
+	if timersErr == nil {
+		s.restoreTimers(timers)
+	}
+	index := s.coholders
+	indexErr := s.getStateFile(coholdersFileName).read(func(format byte, payload *bufio.Reader) (err error) {
+		index, err = decodeCoholders(format, payload, s.coholders.isStored)
 		return err
-	}))
+	})
+	if indexErr == nil {
+		s.coholders = index
+	}
+	return errors.Join(timersErr, indexErr)
+}
+
+func (s *Service) restoreTimers(timers savedTimers) {
+	s.scrubber.cursor.Store(&store.Location{Part: timers.ScrubbedPart, Key: timers.ScrubbedKey})
+	for key, seconds := range timers.AbsentSeconds {
+		s.presence.restoreAbsence(key, time.Duration(seconds)*time.Second)
+	}
+	for key, address := range timers.Addresses {
+		s.presence.restoreAddress(key, address)
+	}
 }
 
 // runSaver persists the timers every UrgentDelay, the larger index less often, and both at the end.
@@ -104,7 +157,8 @@ func (s *Service) runSaver(ctx context.Context) {
 }
 
 func (s *Service) saveTimers() error {
-	timers := savedTimers{AbsentSeconds: make(map[identity.PublicKey]uint32), ScrubCursor: *s.scrubCursor.Load()}
+	cursor := s.scrubber.cursor.Load()
+	timers := savedTimers{AbsentSeconds: make(map[identity.PublicKey]uint32), ScrubbedPart: cursor.Part, ScrubbedKey: cursor.Key}
 	for key, absence := range s.presence.listAbsences() {
 		if absence > 0 {
 			timers.AbsentSeconds[key] = uint32(absence / time.Second)
@@ -114,11 +168,7 @@ func (s *Service) saveTimers() error {
 	for address, key := range s.presence.listAddresses(false) {
 		timers.Addresses[key] = address
 	}
-	payload, err := cbor.Marshal(timers)
-	if err != nil {
-		return err
-	}
-	return s.writeStateFile(timersFileName, append([]byte{timersFormat}, payload...))
+	return s.getStateFile(timersFileName).write(timersFormat, func(payload io.Writer) error { return cbor.NewEncoder(payload).Encode(timers) })
 }
 
 // saveCoholders writes the index if it has changed since *savedChangeCount, and updates that.
@@ -127,7 +177,7 @@ func (s *Service) saveCoholders(savedChangeCount *uint64) error {
 	if changeCount == *savedChangeCount {
 		return nil
 	}
-	if err := s.writeStateFile(coholdersFileName, s.coholders.appendIndex([]byte{coholdersFormat})); err != nil {
+	if err := s.getStateFile(coholdersFileName).write(coholdersFormat, s.coholders.writeIndex); err != nil {
 		return err
 	}
 	*savedChangeCount = changeCount
