@@ -14,8 +14,10 @@ func TestRedialsGetABoundedShareOfTheUplink(t *testing.T) {
 		return netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(index))
 	}
 	for index := range callerCount {
-		if log.admitRedial(now, getAddress(index), 1, capacity) || log.admitRedial(now, getAddress(index), 1, capacity) {
-			t.Fatalf("the first dial of caller %d, or its retransmission, was admitted", index)
+		for attempt := range 2 {
+			if log.admitRedial(now, getAddress(index), 1, capacity) {
+				t.Fatalf("attempt %d of the first dial of caller %d was admitted", attempt, index)
+			}
 		}
 	}
 	admittedCount := 0
