@@ -75,6 +75,8 @@ type engine struct {
 	streams        streamQueue
 	// overheadBudget is how many bytes may be hedged or relayed.
 	overheadBudget float64
+	// alwaysOnRate is about the highest rate that always-on holders have recently offered.
+	alwaysOnRate float64
 	// fetchCount is the sequence number of the latest fetch.
 	fetchCount uint64
 	// leaders has the fetch that is looking up each key.
@@ -145,6 +147,7 @@ func (e *engine) tick(now time.Time, host hostState) {
 	var fetches []*fetch
 	for _, s := range e.streams.listDueForTick() {
 		s.updateDeadlines(now, e.downlink.getRate())
+		s.updateForecast(now)
 		fetches = append(fetches, s.fetches...)
 	}
 	for _, f := range fetches {

@@ -29,10 +29,14 @@ type exchange struct {
 	dueAt, overdueAt    time.Time
 	overdueAge          time.Duration
 	isOverdue, isClosed bool
+	// lagTime is the estimateLagTime of the last tick if that would delay the stream, and otherwise 0.
+	lagTime time.Duration
 
 	// size is the chunk's size according to the response, or UnknownSize before its header.
 	size                         int
 	expectedBytes, receivedBytes int
+	// expectedRate is the rate of its path when it was sent.
+	expectedRate float64
 	// charge and chargedBytes are its parts of downlink.chargedRate and downlink.chargedBytes.
 	charge       float64
 	chargedBytes int
@@ -115,7 +119,7 @@ func (f *fetch) addProbePayload(s *source, get wire.Get) wire.Get {
 		if s.damaged.has(0) && f.assembly == nil || f.expectsBody() || e.downlink.isHeldByCap() {
 			get.MaxSize = duplicateSizeLimit
 		}
-	} else if f.trace.FirstHolder == 0 && f.precedingBytes == 0 && !e.downlink.isHeldByCap() {
+	} else if f.trace.FirstHolder == 0 && f.precedingBytes == 0 && !f.isBulk() && !e.downlink.isHeldByCap() {
 		first, count := f.getUnrequested().subtract(s.damaged).findRun(1)
 		get.FirstBlock = uint16(first)
 		get.BlockCount = uint16(count)
@@ -142,7 +146,7 @@ func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	x := &exchange{
 		fetch: f, source: s, get: get, size: UnknownSize, round: f.locator.answeredRound + 1,
 		sentAt: now, progressAt: now, needsSample: !get.Providers,
-		pathBytes: s.path.receivedBytes, queuedAt: now.Add(s.path.roundTrip),
+		expectedRate: s.path.rate, pathBytes: s.path.receivedBytes, queuedAt: now.Add(s.path.roundTrip),
 	}
 	bodySize := 0
 	if f.assembly != nil {
@@ -151,10 +155,11 @@ func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	}
 	x.isUrgent = bodySize > 0 && !f.isHot && f.getDueTime() < 3*s.path.roundTrip
 	x.setDeadlines(now, bodySize)
+	s.path.recordRequest(now)
 	x.setProgress(bodySize, 0)
+	x.get.MaxDelayMs = f.chooseMaxDelayMs(now, x)
 	x.get.MaxRate = f.engine.downlink.getSenderLimit(s.path)
 	s.path.maxRate = x.get.MaxRate
-	s.path.openCount++
 	f.addExchange(x)
 	f.engine.streams.recordRequest(f.stream, bodySize)
 	f.trace.RequestCount++
@@ -174,7 +179,7 @@ func (e *engine) estimateLinkDelay(size int) time.Duration {
 // trip, and is no reason to ask another source.
 func (x *exchange) setDeadlines(now time.Time, bodySize int) {
 	path, linkDelay := x.source.path, x.fetch.engine.estimateLinkDelay(bodySize)
-	x.dueAt = now.Add(max(path.estimateDelay(bodySize), path.roundTrip+linkDelay))
+	x.dueAt = now.Add(max(path.estimateDelay(now, bodySize), path.roundTrip+linkDelay))
 	x.overdueAt = now.Add(2 * (path.getLatency() + linkDelay))
 }
 

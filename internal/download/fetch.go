@@ -35,6 +35,9 @@ type fetch struct {
 	// missing bytes: before this fetch, until it is due, and as stated to holders.
 	endOffset, precedingBytes, dueBytes, remainingBytes int64
 
+	// slackTime is how long it may take, as of the last tick, without delaying its stream.
+	slackTime time.Duration
+
 	// assembly is nil until there is a size to assume.
 	assembly       *assembly
 	reportedBlocks blockSet
@@ -153,6 +156,7 @@ func (f *fetch) tick(now time.Time) {
 			x.checkDeadlines(now)
 		}
 	}
+	f.revokeLaggingRanges(now)
 	f.clock.addTime(elapsed, f.classifyWait(now))
 	if f.isBehindOwnStream(previousTickAt) {
 		f.clock.restartWait()

@@ -6,14 +6,19 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 )
 
-// getHedgeable returns the missing blocks that s would probably deliver before their open requests
-// do. In the endgame the downlink has nothing else to do, so a request need not be overdue.
+// A range that is on time is hedged only by a source that is slowSourceFactor times faster.
+const slowSourceFactor = 3
+
+// getHedgeable returns the missing blocks that s would probably deliver before their open requests do.
 func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
 	if s.isOverdue() && !f.clock.isStalled() {
 		return blockSet{}
 	}
 	blocks := f.assembly.getRequestable().subtract(s.damaged)
-	delay := s.path.estimateDelay(chunk.BlockSize) + f.engine.downlink.queueDelay + sourceQueueDelay
+	delay := s.path.estimateDelay(now, chunk.BlockSize) + f.engine.downlink.queueDelay + sourceQueueDelay
+	if f.isNegligible(s) && !f.clock.isStalled() {
+		delay += negligibleLead
+	}
 	var minStallTime time.Duration
 	if !f.hasHedgeBudget() {
 		minStallTime = delay
@@ -27,16 +32,38 @@ func (f *fetch) getHedgeable(now time.Time, s *source) blockSet {
 			delay *= unbudgetedHedgeFactor
 		}
 	}
-	// A download of a few chunks would be all endgame.
-	isEndgame := f.stream.isEndgame && f.stream.fetchCount > 3 && !f.engine.host.isCPUBound()
 	for _, x := range f.exchanges {
-		isCandidate := x.source != s && (x.isOverdue || isEndgame)
+		isCandidate := x.source != s && x.isStraggler(now, s.path)
 		if !isCandidate || now.Sub(x.progressAt) < minStallTime && !x.isTooSlow(now) || x.estimateRemainingTime(now) < delay {
 			blocks = blocks.subtract(x.getBlocks())
 		}
 	}
 	return blocks
 }
+
+// isStraggler reports whether x is overdue or would be among the last of its stream, and few bytes on other can
+// end it sooner. A hedge of a fast response that is on time would cost as many bytes as it has.
+func (x *exchange) isStraggler(now time.Time, other *path) bool {
+	f := x.fetch
+	switch {
+	case x.isOverdue:
+		return true
+	case !f.isCritical(x.estimateRemainingTime(now)):
+		return false
+	case x.lagTime > 0:
+		return true
+	case f.stream.fetchCount <= 3 || f.engine.host.isCPUBound():
+		return false // All ranges of a few chunks are among the last.
+	case now.Sub(x.dueAt) > sourceQueueDelay:
+		return true
+	case x.needsSample:
+		return other.rate > slowSourceFactor*x.source.path.rate
+	}
+	return x.receivedBytes > 0 && now.Sub(x.progressAt) > tickInterval // It awaits a retransmission.
+}
+
+// isCritical reports whether a part of f that takes remainingTime may delay the stream, given the error of forecasts.
+func (f *fetch) isCritical(remainingTime time.Duration) bool { return remainingTime > f.slackTime*3/4 }
 
 // hasHedgeBudget leaves reservedOverhead to the handshakes of a hot chunk, and of a short download.
 func (f *fetch) hasHedgeBudget() bool {
@@ -58,7 +85,10 @@ func (x *exchange) isTooSlow(now time.Time) bool {
 // least a retransmission. A header waits for no other reader, so its absence shows a stalled source early.
 func (x *exchange) estimateRemainingTime(now time.Time) time.Duration {
 	age, path := now.Sub(x.sentAt), x.source.path
-	if x.size == UnknownSize && age > path.getLatency()+x.fetch.engine.downlink.queueDelay {
+	if x.lagTime > 0 && !x.isOverdue {
+		return x.lagTime
+	}
+	if x.size == UnknownSize && x.receivedBytes == 0 && age > path.getLatency()+x.fetch.engine.downlink.queueDelay {
 		return 2 * age
 	}
 	if !x.isOverdue && now.Before(x.dueAt) {

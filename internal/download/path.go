@@ -19,7 +19,7 @@ const (
 	// minIdleRate lets a path that has stalled get a request again, and so a new sample.
 	minIdleRate = chunk.BlockSize
 	// maxWindow is half of what a holder admits from one caller.
-	maxWindow = 4 << 20
+	maxWindow = 16 << 20
 	// rateAveragingTime is the weight of the previous rate against the duration of a sample.
 	rateAveragingTime = 40 * time.Millisecond
 	// rateTTL is how long a measured rate outranks the source's load report.
@@ -58,6 +58,8 @@ type path struct {
 	openCount        int
 	outstandingBytes int
 	receivedBytes    int64
+	// deliversAt is when the outstanding bytes begin to arrive at rate, if that is in the future.
+	deliversAt time.Time
 	// lastSeenAt is when it last sent anything, and deliveredAt when it last sent a missing block.
 	lastSeenAt, deliveredAt time.Time
 	// deliveredStream and deliveredSequence identify the fetch that got that block.
@@ -66,7 +68,10 @@ type path struct {
 	retryAt time.Time
 	// isRejecting is set if its last answer was a rejection. It then gets one block's request at a time.
 	isRejecting bool
-	waiting     waitQueue
+	// contenderCount counts the fetches of contendingStream, the last to tick, that have blocks to request here.
+	contenderCount   int
+	contendingStream uint64
+	waiting          waitQueue
 }
 
 // getLatency returns how long a request takes while the window is full. A path so short that its
@@ -93,8 +98,15 @@ func (p *path) getLoad() float64 {
 }
 
 // estimateDelay returns the time until size more bytes would have arrived.
-func (p *path) estimateDelay(size int) time.Duration {
-	return p.roundTrip + toDuration(float64(size)/p.rate) + max(toDuration(float64(p.outstandingBytes)/p.rate)-p.roundTrip, 0)
+func (p *path) estimateDelay(now time.Time, size int) time.Duration {
+	backlogTime := max(p.deliversAt.Sub(now), 0) + toDuration(float64(p.outstandingBytes)/p.rate)
+	return max(p.roundTrip, backlogTime) + toDuration(float64(size)/p.rate)
+}
+
+// recordRequest precedes the addition of a request to outstandingBytes.
+func (p *path) recordRequest(now time.Time) {
+	p.openCount++
+	p.deliversAt = now.Add(p.estimateDelay(now, 0) - toDuration(float64(p.outstandingBytes)/p.rate))
 }
 
 // getSendTime returns how long size bytes occupy the reported uplink, or 0 if there is no report.
@@ -113,7 +125,7 @@ func (p *path) applyReport(now time.Time, report wire.LoadReport, spareRate uint
 		p.flowCount = report.GetFlowCount()
 		offeredRate = p.uplinkRate / (1 + p.flowCount)
 	}
-	if offeredRate > 0 && now.Sub(p.sampledAt) > rateTTL+2*p.roundTrip {
+	if offeredRate > 0 && now.Sub(p.sampledAt) > rateTTL+2*p.roundTrip+toDuration(chunk.BlockSize/p.rate) {
 		p.rate = max(offeredRate, minPathRate)
 	}
 }

@@ -58,6 +58,9 @@ func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, mea
 		// On a new session the body follows one round trip later, after address validation.
 		x.setDeadlines(now, bodySize)
 		x.setOverdue(false)
+		if e := f.engine; s.contact.AlwaysOn && !s.isRelayed() {
+			e.alwaysOnRate = max(s.path.rate, e.alwaysOnRate*7/8)
+		}
 	} else {
 		f.engine.downlink.addQueueSample(s.path, measured.queueDelay-s.path.getSendTime(senderQueueBytes))
 	}

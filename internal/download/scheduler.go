@@ -29,9 +29,6 @@ const (
 	unbudgetedHedgeFactor = 5
 	// maxExtrapolation bounds the remaining time of a response, as a multiple of its wait so far.
 	maxExtrapolation = 8
-
-	// The last block of a range often needs a retransmission, which may need another.
-	retransmissionRounds = 2
 )
 
 func (f *fetch) earnOverhead(deliveredBytes int) {
@@ -139,11 +136,14 @@ func (f *fetch) getUnrequested() blockSet {
 	return blocks
 }
 
-// planAssignment returns a request to the least loaded source that can help f now, if there is one.
+// planAssignment returns a request to the least loaded source that can help f now, if there is one. A
+// source gets no more than it can deliver until f is due or, if that is too soon, until all sources end together.
 func (f *fetch) planAssignment(now time.Time, unrequested blockSet) (best assignment) {
 	var bestLoad float64
+	deadline := max(f.getDueTime(), f.estimateSupplyTime(now, unrequested.count(), nil))
 	for _, s := range f.sources {
-		if !f.canServe(s) || !s.hasRoom(now) || f.isRampingUp(s) {
+		isBusy := !s.hasRoom(now) || f.isRampingUp(s) || f.isLagging(s) && deadline < neverFinishes
+		if !f.canServe(s) || isBusy {
 			continue
 		}
 		load := s.path.getLoad()
@@ -151,19 +151,20 @@ func (f *fetch) planAssignment(now time.Time, unrequested blockSet) (best assign
 			load++ // Otherwise it could take every request that a restricted downlink admits.
 		}
 		if unrequested.isEmpty() {
-			load = s.path.estimateDelay(chunk.BlockSize).Seconds()
+			load = s.path.estimateDelay(now, chunk.BlockSize).Seconds()
 		}
 		if best.source != nil && load >= bestLoad || !f.mayUse(s) {
 			continue
 		}
 		blocks := unrequested.subtract(s.damaged)
 		isHedge := blocks.isEmpty()
+		maxCount := f.getRangeBlocks(s)
 		if isHedge {
 			blocks = f.getHedgeable(now, s)
-		} else if f.wouldDelay(now, s, blocks.count()) {
+		} else if maxCount = min(maxCount, f.countTimelyBlocks(now, s, deadline)); maxCount == 0 {
 			continue
 		}
-		first, count := blocks.findRun(f.getRangeBlocks(s))
+		first, count := blocks.findRun(maxCount)
 		get := wire.Get{FirstBlock: uint16(first), BlockCount: uint16(count), Hashes: f.needsHashesFrom(s)}
 		if count > 0 || get.Hashes {
 			best = assignment{fetch: f, source: s, get: get, isHedge: isHedge && count > 0}
@@ -201,65 +202,9 @@ func (f *fetch) getRangeBlocks(s *source) int {
 	return min(max(size/chunk.BlockSize, 1), wire.MaxRangeBlocks)
 }
 
-// wouldDelay reports whether a block from s, with its retransmissions, would arrive after f is due,
-// and after the other sources could have delivered all blockCount unrequested blocks.
-func (f *fetch) wouldDelay(now time.Time, s *source, blockCount int) bool {
-	delay := s.path.estimateDelay(chunk.BlockSize) + retransmissionRounds*s.path.roundTrip
-	if delay <= f.getDueTime() {
-		return false
-	}
-	deliverableBytes := 0.0
-	for _, other := range f.sources {
-		// The lead is positive only for a faster source, so the fastest never waits for another.
-		lead := delay - other.path.estimateDelay(chunk.BlockSize) - retransmissionRounds*other.path.roundTrip - max(other.path.retryAt.Sub(now), 0)
-		isUsable := other.damaged.isEmpty() && f.isServing(other)
-		if lead > 0 && isUsable && f.mayUse(other) {
-			deliverableBytes += chunk.BlockSize + min(other.path.rate, f.engine.downlink.getRate())*lead.Seconds()
-		}
-	}
-	return deliverableBytes > float64(blockCount*chunk.BlockSize)
-}
-
 // needsHashesFrom reports whether a request to s should ask for the block hashes.
 func (f *fetch) needsHashesFrom(s *source) bool {
 	return f.assembly.needsHashes() && !slices.ContainsFunc(f.exchanges, func(x *exchange) bool {
 		return x.get.Hashes && x.get.MaxSize == 0 && (x.source == s || !x.isOverdue)
 	})
-}
-
-// mayUse is false for a relayed source that is not worth twice the bytes.
-func (f *fetch) mayUse(s *source) bool {
-	if !s.isRelayed() {
-		return true
-	}
-	if f.needsRelayedWitness(s) {
-		return !f.isRedundant(s)
-	}
-	if f.supply.level == supplySufficient || f.isRedundant(s) {
-		return false
-	}
-	if f.supply.level == supplyNone || f.clock.directStallTime > f.request.Timeout/4 {
-		return true // The budget never causes a timeout.
-	}
-	return f.engine.overheadBudget > 0 && !f.isThrottled()
-}
-
-// needsRelayedWitness reports whether relayed may be a witness, and every direct source that has sent data
-// has severe loss that the downlink does not explain. Those cost about as much as a relay, and count as sufficient
-// at a collapsed rate.
-func (f *fetch) needsRelayedWitness(relayed *source) (isNeeded bool) {
-	d := &f.engine.downlink
-	hasEvidence := d.isCollapsed() || f.clock.tickedAt.Sub(d.sourceLoss.witnessedAt) < refutationTTL
-	if !hasEvidence || f.isHot || f.isThrottled() || !d.mayWitness(f.clock.tickedAt, relayed.path) {
-		return false
-	}
-	for _, s := range f.sources {
-		if s.isRelayed() || s.state != sourceConfirmed || s.path.losses.packetCount == 0 {
-			continue
-		}
-		if isNeeded = s.path.hasSevereLoss(); !isNeeded {
-			break
-		}
-	}
-	return isNeeded
 }

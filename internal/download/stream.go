@@ -27,8 +27,6 @@ type stream struct {
 	startedAt  time.Time
 	// totalBytes counts the bytes of all its fetches so far, and followingBytes those still to start.
 	totalBytes, followingBytes int64
-	// isEndgame is set while no fetch that has a source has an unrequested block.
-	isEndgame bool
 
 	queueEntry
 }
@@ -49,13 +47,9 @@ func (s *stream) addFetch(f *fetch) {
 // requests to start, the slack is at most half of its window, which so keeps moving.
 func (s *stream) updateDeadlines(now time.Time, downlinkRate float64) {
 	var missingBytes int64
-	s.isEndgame = true
 	for _, f := range s.fetches {
 		f.precedingBytes = missingBytes
 		missingBytes += f.getMissingBytes()
-		if s.isEndgame && f.trace.FirstHolder != 0 && !f.getUnrequested().isEmpty() {
-			s.isEndgame = false
-		}
 	}
 	priority := s.computePriority(missingBytes, downlinkRate*now.Sub(s.startedAt).Seconds())
 	slack := int64(downlinkRate * lookaheadTime.Seconds())
@@ -105,3 +99,6 @@ func (f *fetch) getMissingBytes() int64 {
 
 // getDueTime returns how long f may still take without delaying its stream.
 func (f *fetch) getDueTime() time.Duration { return f.engine.downlink.getTransferTime(f.dueBytes) }
+
+// isBulk reports whether f is one of several chunks of which only the last to end matters.
+func (f *fetch) isBulk() bool { return f.request.IsUnordered && f.request.FollowingBytes > 0 }

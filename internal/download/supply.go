@@ -22,8 +22,13 @@ type supply struct {
 	limitedTime time.Duration
 	// needsCopies is set if the level is supplyLimited, and no pending probe is likely to change that.
 	needsCopies bool
+	// isSourceBound is set while the downlink has room, and the full windows of its sources hold the fetch back.
+	// Their rates can still suffice for it alone, since other fetches share them.
+	isSourceBound bool
 	// roundTrip is the mean RTT of the direct sources, weighted by their rates.
 	roundTrip time.Duration
+	// directRate is the sum of their rates, in bytes per second.
+	directRate float64
 }
 
 const (
@@ -37,6 +42,7 @@ const (
 func (f *fetch) updateSupply() {
 	var directRate, relayedRate, pipelineBytes float64
 	isAlive, isPending := false, len(f.replicas) == 0 && !f.clock.isStalled()
+	hasRoom := false
 	for _, s := range f.sources {
 		switch {
 		case !s.mayHaveChunk() || !s.isListed && s.state != sourceConfirmed:
@@ -49,6 +55,7 @@ func (f *fetch) updateSupply() {
 			isAlive = true
 		case s.state == sourceConfirmed:
 			isAlive = true
+			hasRoom = hasRoom || s.path.hasRoom()
 			directRate += s.path.rate
 			pipelineBytes += s.path.rate * s.path.roundTrip.Seconds()
 		case f.isThrottled() && !f.clock.risksTimeout():
@@ -58,6 +65,8 @@ func (f *fetch) updateSupply() {
 		}
 	}
 	f.supply.roundTrip = toDuration(pipelineBytes / max(directRate, 1))
+	f.supply.directRate = directRate
+	f.supply.isSourceBound = !f.engine.isDownlinkFull && directRate > 0 && !hasRoom && !f.getUnrequested().isEmpty()
 	// Another source takes about four round trips to find and to start.
 	roundTrip := f.engine.host.roundTrip
 	requiredRate := float64(f.getMissingBytes()) / max(supplyRatio*f.getDueTime().Seconds(), 4*(roundTrip+sourceQueueDelay).Seconds())

@@ -98,13 +98,14 @@ func TestRelayBudgetDelaysFetchesButCausesNoTimeout(t *testing.T) {
 		// The 60 direct blocks earn 12 relayed ones, and each of those a fifth of another.
 		n.directBlockCount.Store(1)
 		results := n.startFetches(t.Context(), n.chunks, n.direct, n.relayed)
-		time.Sleep(2 * time.Second)
+		time.Sleep(4 * time.Second) // The initial budget is then spent.
 		earlierCount := n.relayedCount.Load()
-		time.Sleep(3 * time.Second)
-		count := n.relayedCount.Load()
-		if count < 4 || count > 10 {
+		time.Sleep(time.Second)
+		if count := n.relayedCount.Load(); count < 4 || count > 10 {
 			t.Errorf("%d relayed requests in 5 s, expected 4 to 10", count)
 		}
+		time.Sleep(2 * time.Second)
+		count := n.relayedCount.Load()
 		budgetedRate := float64(count-earlierCount) / 3
 		if budgetedRate*2*download.DefaultTimeout.Seconds() >= float64(len(n.chunks)-int(count)) {
 			t.Fatalf("the budget allows %.1f blocks a second; expected that the rest would take over twice the timeout", budgetedRate)

@@ -1,0 +1,91 @@
+package download
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+func TestOffersDeliverExactlyTheBlocksByTheFinishTime(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 1000 {
+		offers, blockCount := make([]offer, 1+random.IntN(6)), 1+random.IntN(maxBlocks)
+		for index := range offers {
+			offers[index] = offer{delay: time.Duration(random.Int64N(1e9)), rate: megabit * math.Pow(1000, random.Float64())}
+		}
+		finishTime, deliveredCount := estimateFinishTime(offers, blockCount), 0.0
+		for _, o := range offers {
+			deliveredCount += o.countBlocks(finishTime)
+		}
+		if math.Abs(deliveredCount-float64(blockCount)) > 0.01 {
+			t.Fatalf("%v deliver %.2f blocks in %v, expected %d", offers, deliveredCount, finishTime, blockCount)
+		}
+	}
+	if finishTime := estimateFinishTime(nil, 1); finishTime != neverFinishes {
+		t.Errorf("no offers finish in %v, expected %v", finishTime, neverFinishes)
+	}
+}
+
+// newFastModel returns a reader that knows its link of 1 Gbit/s.
+func newFastModel(t *testing.T, holders ...*modelNode) *model {
+	m := newModel(t, 1000*megabit, holders...)
+	m.engine.downlink.capacity = m.downlinkRate
+	m.engine.downlink.congestedCount = 1
+	return m
+}
+
+// startListedChunk starts a chunk whose holders are known.
+func (m *model) startListedChunk() *fetch {
+	request := m.addChunk(chunk.MaxSize)
+	request.IsUnordered = true
+	request.Providers = m.listContacts(func(n *modelNode) bool { return n.isHolder })
+	return m.startFetch(request)
+}
+
+func TestSlowHolderThatAnswersFirstLeavesItsBlocksToPendingOnes(t *testing.T) {
+	slow, fast := newHolder(10*megabit), newHolder(800*megabit)
+	fast.contact.AlwaysOn = true
+	fast.extraDelay = 10 * time.Millisecond
+	m := newFastModel(t, slow, fast)
+	m.engine.alwaysOnRate = fast.uplinkRate
+	m.startListedChunk()
+	m.finishWithin(time.Second)
+	if maxBytes := 10 * chunk.BlockSize; slow.sentBytes > maxBytes {
+		t.Errorf("the slow holder sent %d bytes, expected at most %d", slow.sentBytes, maxBytes)
+	}
+}
+
+func TestRangesOfALaggingHolderMoveToAnother(t *testing.T) {
+	for name, degrade := range map[string]func(*modelNode){
+		"stalled disk":  func(n *modelNode) { n.isUnresponsive = true },
+		"fallen uplink": func(n *modelNode) { n.actualRate = megabit },
+	} {
+		lagging, healthy := newHolder(200*megabit), newHolder(200*megabit)
+		m := newFastModel(t, lagging, healthy)
+		f := m.startListedChunk()
+		m.runFor(testRoundTrip + tickInterval)
+		degrade(lagging)
+		m.finishWithin(time.Second)
+		if trace := m.results[f].Trace; trace.Finish > 600*time.Millisecond || trace.DuplicateBytes > 0 {
+			t.Errorf("%s: the chunk took %v with %d duplicate bytes, expected at most 600 ms and 0", name, trace.Finish, trace.DuplicateBytes)
+		}
+	}
+}
+
+func TestOnlyARequestWithAnAlternativeStatesAMaxDelay(t *testing.T) {
+	for holderCount := 1; holderCount <= 2; holderCount++ {
+		holders := []*modelNode{newHolder(200 * megabit), newHolder(200 * megabit)}[:holderCount]
+		m := newFastModel(t, holders...)
+		m.startListedChunk()
+		m.finishWithin(time.Second)
+		hasMaxDelay := slices.ContainsFunc(holders[holderCount-1].requests, func(get wire.Get) bool { return get.MaxDelayMs > 0 })
+		if hasMaxDelay != (holderCount > 1) {
+			t.Errorf("with %d holders, hasMaxDelay is %t", holderCount, hasMaxDelay)
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package download
+
+import (
+	"time"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
+
+// A relay is exempt from the overhead budget if all direct sources together are below minDirectRate, in bytes per
+// second, and it is relayAdvantage times faster. Above that rate, which carries a chunk in a quarter of the
+// default timeout, the limit on the send ratio takes precedence over speed.
+const (
+	minDirectRate  = chunk.MaxSize / float64(DefaultTimeout/time.Second) * 4
+	relayAdvantage = 2
+)
+
+// mayUse is false for a relayed source that is not worth twice the bytes.
+func (f *fetch) mayUse(s *source) bool {
+	if !s.isRelayed() {
+		return true
+	}
+	if f.needsRelayedWitness(s) {
+		return !f.isRedundant(s)
+	}
+	if f.supply.level == supplySufficient || f.isRedundant(s) {
+		return false
+	}
+	if f.supply.level == supplyNone || f.clock.directStallTime > f.request.Timeout/4 {
+		return true // The budget never causes a timeout.
+	}
+	return !f.isThrottled() && (f.engine.overheadBudget > 0 || f.outrunsDirectSources(s))
+}
+
+// outrunsDirectSources reports whether the direct sources are so slow that f would fare far better if they had
+// stopped, and relayed were all that it had. The extra bytes then use only uplinks that no other reader waits for.
+func (f *fetch) outrunsDirectSources(relayed *source) bool {
+	p := relayed.path
+	// Direct sources that all reject have no rate, and show an overload.
+	isContended := f.isHot || f.supply.directRate == 0 || p.isRejecting || p.flowCount >= 1
+	if isContended || f.supply.limitedTime < limitedDelay {
+		return false
+	}
+	relayedRate := min(p.rate, f.engine.downlink.getRate())
+	return f.supply.directRate < min(minDirectRate, relayedRate/relayAdvantage)
+}
+
+// needsRelayedWitness reports whether relayed may be a witness, and every direct source that has sent data
+// has severe loss that the downlink does not explain. Those cost about as much as a relay, and count as sufficient
+// at a collapsed rate.
+func (f *fetch) needsRelayedWitness(relayed *source) (isNeeded bool) {
+	d := &f.engine.downlink
+	hasEvidence := d.isCollapsed() || f.clock.tickedAt.Sub(d.sourceLoss.witnessedAt) < refutationTTL
+	if !hasEvidence || f.isHot || f.isThrottled() || !d.mayWitness(f.clock.tickedAt, relayed.path) {
+		return false
+	}
+	for _, s := range f.sources {
+		if s.isRelayed() || s.state != sourceConfirmed || s.path.losses.packetCount == 0 {
+			continue
+		}
+		if isNeeded = s.path.hasSevereLoss(); !isNeeded {
+			break
+		}
+	}
+	return isNeeded
+}
