@@ -27,6 +27,8 @@ type OutputIndex struct {
 	order     []manifest.Link // Oldest first.
 	spanCount int
 	open      map[*OutputChunk]bool
+	// changed is closed and replaced at the end of each fetch.
+	changed chan struct{}
 }
 
 // OutputChunk is the state of a chunk's first task.
@@ -35,14 +37,15 @@ type OutputChunk struct {
 	read      func(buffer []byte, offset int) bool
 	spanCount int
 	supply
-	blocks *chunk.BlockTracker
+	blocks    *chunk.BlockTracker
+	startedAt time.Time
 	// isWritten is final once done is closed.
 	isWritten atomic.Bool
 	done      chan struct{}
 }
 
 func NewOutputIndex() *OutputIndex {
-	return &OutputIndex{chunks: make(map[manifest.Link]*OutputChunk), open: make(map[*OutputChunk]bool)}
+	return &OutputIndex{chunks: make(map[manifest.Link]*OutputChunk), open: make(map[*OutputChunk]bool), changed: make(chan struct{})}
 }
 
 // Find returns nil for an unknown chunk, and for a nil index.
@@ -61,7 +64,7 @@ func (x *OutputIndex) Add(progress *ChunkProgress, spanCount int, read func(buff
 	if x == nil || x.Find(progress.Link) != nil {
 		return func(bool) {}
 	}
-	added := &OutputChunk{read: read, spanCount: spanCount, supply: progress.supply, blocks: progress.Blocks, done: make(chan struct{})}
+	added := &OutputChunk{read: read, spanCount: spanCount, supply: progress.supply, blocks: progress.Blocks, startedAt: time.Now(), done: make(chan struct{})}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.chunks[progress.Link] = added
@@ -79,47 +82,91 @@ func (x *OutputIndex) Add(progress *ChunkProgress, spanCount int, read func(buff
 		x.mutex.Lock()
 		defer x.mutex.Unlock()
 		delete(x.open, added)
+		close(x.changed)
+		x.changed = make(chan struct{})
 	}
 }
 
-// waitForGroup returns once waiting no longer makes a reconstruction cheaper. Until then, parity
-// would also take the downlink from chunks that are on time.
-func (x *OutputIndex) waitForGroup(ctx context.Context, group parity.Group) error {
+// groupState is the progress of a download in one parity group.
+type groupState struct {
+	// lateCount and missingCount count the unwritten members in those states, and onTimeCount the other ones.
+	lateCount, missingCount, onTimeCount int
+	// hasUnknownMember is set if the download has not started a member, and expectsMember if it still may.
+	hasUnknownMember, expectsMember bool
+	// onTimeDelay extrapolates how long the members that are on time will still take.
+	onTimeDelay time.Duration
+	// changed is closed at the end of the next fetch.
+	changed <-chan struct{}
+}
+
+// isSettled reports whether waiting no longer makes a reconstruction with rowCount parity chunks cheaper.
+func (s groupState) isSettled(rowCount int) bool {
+	return !s.expectsMember && s.onTimeCount == 0 && (s.lateCount == 0 || s.lateCount+s.missingCount <= rowCount)
+}
+
+// waitForGroup returns once group is settled. Until then it calls onPoll at least every groupPollInterval.
+func (x *OutputIndex) waitForGroup(ctx context.Context, group parity.Group, onPoll func(groupState)) error {
 	ticker := time.NewTicker(groupPollInterval)
 	defer ticker.Stop()
-	// The second poll covers the moment between the end of one task and the start of the next.
-	for settledCount := 0; settledCount < 2 && ctx.Err() == nil; {
-		waitFor(ctx, ticker.C)
-		settledCount++
-		if !x.isSettled(group) {
-			settledCount = 0
+	for wasSettled := false; ctx.Err() == nil; {
+		state := x.getGroupState(group)
+		isSettled := state.isSettled(len(group.Parity))
+		if isSettled && (wasSettled || !state.hasUnknownMember) {
+			return nil
+		}
+		onPoll(state)
+		if wasSettled = isSettled; isSettled {
+			state.changed = nil // One more interval covers the moment between the end of one task and the start of the next.
+			ticker.Reset(groupPollInterval)
+		}
+		select {
+		case <-ticker.C:
+		case <-state.changed:
+		case <-ctx.Done():
 		}
 	}
 	return context.Cause(ctx)
 }
 
-func (x *OutputIndex) isSettled(group parity.Group) bool {
+func (x *OutputIndex) getGroupState(group parity.Group) groupState {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	isAdvancing := false
 	for open := range x.open {
 		isAdvancing = isAdvancing || !open.late.isSet()
 	}
-	lateCount, missingCount := 0, 0
+	state := groupState{changed: x.changed}
+	var blockCount, verifiedCount int
+	var age time.Duration
 	for _, member := range group.Members {
 		switch local := x.chunks[NewRefExtent(member, 0, 0).Link]; {
-		case local == nil && isAdvancing && member.Size > manifest.MaxSize:
-			return false // It may be still to come.
-		case local == nil || local.isWritten.Load():
+		case local == nil:
+			isContent := member.Size > manifest.MaxSize
+			state.hasUnknownMember = state.hasUnknownMember || isContent
+			state.expectsMember = state.expectsMember || isContent && isAdvancing
+		case local.isWritten.Load():
 		case local.missing.isSet() || !x.open[local]:
-			missingCount++
+			state.missingCount++
 		case local.late.isSet():
-			lateCount++
+			state.lateCount++
 		default:
-			return false
+			state.onTimeCount++
+			blockCount += chunk.CountBlocks(member.Size)
+			verifiedCount += local.countVerifiedBlocks()
+			age = max(age, time.Since(local.startedAt))
 		}
 	}
-	return lateCount == 0 || lateCount+missingCount <= len(group.Parity)
+	state.onTimeDelay = age * time.Duration(blockCount-verifiedCount) / time.Duration(verifiedCount+1)
+	return state
+}
+
+func (c *OutputChunk) countVerifiedBlocks() (count int) {
+	for index := range chunk.MaxBlockCount {
+		if c.blocks.IsVerified(index) {
+			count++
+		}
+	}
+	return count
 }
 
 // listAdvancing returns the members of group, other than excluded, whose holders are still supplying them.
@@ -146,11 +193,7 @@ func (c *OutputChunk) isAdvancing() bool {
 		return false
 	default:
 	}
-	hasBlock := false
-	for index := range chunk.MaxBlockCount {
-		hasBlock = hasBlock || c.blocks.IsVerified(index)
-	}
-	return !c.failed.isSet() && (hasBlock || !c.missing.isSet())
+	return !c.failed.isSet() && (c.countVerifiedBlocks() > 0 || !c.missing.isSet())
 }
 
 // isSupplied is isAdvancing for a chunk that has never been reported as missing.

@@ -196,7 +196,16 @@ func (c *recovery) limitSearch(ctx context.Context) (context.Context, context.Ca
 func (c *recovery) reconstruct(ctx context.Context, group parity.Group, index int) ([]byte, error) {
 	r := c.resolver.newReconstruction(c.Scope, group, index)
 	if c.output != nil {
-		if err := c.output.waitForGroup(ctx, group); err != nil {
+		prefetch := parityPrefetch{resolver: c.resolver, group: group, streamID: r.streamID}
+		defer prefetch.releaseOutside(Extent{})
+		err := c.output.waitForGroup(ctx, group, func(state groupState) {
+			rowCount := state.lateCount + state.missingCount
+			if state.expectsMember || state.onTimeDelay > parityLeadTime || rowCount > len(group.Parity) {
+				rowCount = 0
+			}
+			prefetch.update(ctx, c.findRequiredExtent(), rowCount)
+		})
+		if err != nil {
 			return nil, err
 		}
 		r.output = c.output
