@@ -43,8 +43,9 @@ type source struct {
 	// that other chunks get their turns.
 	rejectionCount int
 	backoff        time.Duration
-	// queuePosition is its lowest wire.Reject.QueuePosition since its last block, or 0.
+	// queuePosition is its wire.Reject.QueuePosition, or 0 after a block. requeueCount counts the rises of that position.
 	queuePosition uint32
+	requeueCount  int
 	// wasAdmitted is set if it has sent the header of a body since it stated that position.
 	wasAdmitted bool
 	// partialBytes is the most that a response has brought since its last block, up to the size of one.

@@ -69,18 +69,23 @@ func (f *fetch) isQueuedAt(now time.Time, s *source) bool {
 	return isAdmitting && !s.hasRoom(now) && now.Sub(s.path.deliveredAt) < f.request.Timeout/2 && f.isUsable(s)
 }
 
-// observeQueuePosition restarts the timeout if f has advanced in the queue of s. Only a new minimum since the last
-// block counts, so a holder can restart it at most wire.MaxQueuePosition times without sending one.
+// observeQueuePosition restarts the timeout if f has advanced in the queue of s. A late request loses its position, so
+// a holder may put f back maxRequeueCount times. That bounds how long it can keep f waiting without sending a block.
 func (f *fetch) observeQueuePosition(s *source, position uint32) {
+	const maxRequeueCount = 2
 	if position == 0 || position > wire.MaxQueuePosition {
 		return
 	}
-	if position < s.queuePosition {
+	switch {
+	case s.queuePosition == 0:
+	case position < s.queuePosition:
 		f.clock.restartWait()
+	case position > s.queuePosition && s.requeueCount < maxRequeueCount:
+		s.requeueCount++
+	default:
+		return
 	}
-	if position < s.queuePosition || s.queuePosition == 0 {
-		s.queuePosition = position
-	}
+	s.queuePosition = position
 }
 
 // observeAdmission restarts the timeout when s admits f from its queue, once for each block.

@@ -43,6 +43,7 @@ func TestOnlyAnAdvancingQueuePositionIsProgress(t *testing.T) {
 		expected    error
 	}{
 		"advancing":   {func(secondsLeft uint32) uint32 { return 1 + secondsLeft/10 }, nil},
+		"requeued":    {func(secondsLeft uint32) uint32 { return 1 + secondsLeft%80 }, nil},
 		"alternating": {func(secondsLeft uint32) uint32 { return 1 + secondsLeft%7 }, ErrTimeout},
 		"invalid":     {func(secondsLeft uint32) uint32 { return wire.MaxQueuePosition + 1 + secondsLeft }, ErrTimeout},
 	} {

@@ -13,6 +13,9 @@ const (
 	// would otherwise outlast their timeouts.
 	overdueRotationShare = 0.5
 	maxRotationWait      = 2 * time.Second
+	// A reader that has waited for starvationWait gets a turn of one packet, which it counts as progress. A rotation
+	// of whole segments can outlast its timeout after the uplink has fallen.
+	starvationWait = 8 * time.Second
 	// maxScannedParts bounds the work of finding a session's most urgent body.
 	maxScannedParts = 16
 )
@@ -118,7 +121,7 @@ func (e *Endpoint) beginReadTurn(burstSize int) {
 	chosen, owedPerByte := chooseReader(q.flows, q.owedBytes)
 	q.owedPerByte = owedPerByte
 	ready.moveToFront(chosen)
-	if part := ready.getFront().getFrontPart(ClassRead); part != nil && len(part.lost) == 0 {
+	if part := ready.getFront().getFrontPart(ClassRead); part != nil && len(part.lost) == 0 && q.flows[chosen].waitTime < starvationWait {
 		end := (part.next/SegmentSize + max(burstSize/SegmentSize, 1)) * SegmentSize
 		q.turnLeft = min(end, len(part.data)) - part.next
 	}
