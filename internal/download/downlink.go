@@ -69,6 +69,9 @@ type downlink struct {
 	// capacity is in payload bytes per second.
 	capacity float64
 	rampUp   rampUp
+	overflow overflowMeter
+	// priorCapacity is the capacity before the first of the overflow's samples.
+	priorCapacity float64
 	flightLimit
 	// roundTrip is the expected RTT to a source.
 	roundTrip time.Duration
@@ -130,6 +133,8 @@ type interval struct {
 	queueDelays []time.Duration
 	// isLimited is set if the charges held back a request.
 	isLimited bool
+	// hasOverflowSample is set if the link has been measured while it overflowed.
+	hasOverflowSample bool
 	// excludedCount is its part of the missed packets that sourceLoss attributes to their sources.
 	excludedCount int64
 	pathCounts    pathPacketCounts

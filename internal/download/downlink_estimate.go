@@ -20,6 +20,10 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 		}
 	}
 
+	if d.overflow.observeArrivals(current, d.isLossExplained(now)) {
+		d.applyOverflowSample(current)
+	}
+
 	start, elapsed := d.interval.start, now.Sub(d.interval.startedAt)
 	missedCount := current.missedCount - start.missedCount - d.interval.excludedCount
 	packetCount := current.packetCount - start.packetCount + max(missedCount, 0)
@@ -42,6 +46,10 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	if current.lastAt-start.lastAt > 2*elapsed {
 		rate = current.computeRate(start, elapsed-(current.lastAt-start.lastAt)) // start precedes idle time.
 	}
+	if d.interval.hasOverflowSample { // The interval may include the end of a burst.
+		rate = min(rate, d.getOverflowCapacity())
+		d.capacity = min(d.capacity, d.getOverflowCapacity())
+	}
 	if d.queueDelay > minQueueDelay {
 		d.losses.heavyRatio = maxBurstLossRatio
 	}
@@ -51,6 +59,7 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 		d.lossyCount += packetCount - max(missedCount, 0)
 	} else if d.jitter == minJitter {
 		d.lossyCount = 0
+		d.overflow.samples = nil
 	}
 	d.rampUp.isOver = d.rampUp.isOver || d.isCongested()
 	d.updateJitter(elapsed)
@@ -59,6 +68,54 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	d.updateLossLimit(now, packetCount, missedCount, transport.PayloadRatio*float64(current.byteCount-start.byteCount), elapsed)
 	d.previousRate = rate
 	d.interval = newInterval(now, current)
+}
+
+// getMeasuredRate returns the link's rate according to the spacing of packets, or 0. A policer
+// may be slower than the line that spaces them.
+func (d *downlink) getMeasuredRate() float64 {
+	isPolicedBelow := len(d.overflow.samples) == overflowSampleCount && d.overflow.getRate() < d.rampUp.peakRate/refutingGain
+	if d.rampUp.isLinkMeasured() && !isPolicedBelow {
+		return d.rampUp.peakRate
+	}
+	return d.overflow.getRate()
+}
+
+// getOverflowCapacity keeps a sustained rate, which only several congested intervals disprove.
+func (d *downlink) getOverflowCapacity() float64 {
+	return max(d.getMeasuredRate(), min(d.sustainedRate, d.capacity), minCapacity)
+}
+
+// applyOverflowSample does not wait for the end of the interval, since the sources retransmit at their own rates
+// until they get a limit.
+func (d *downlink) applyOverflowSample(current arrivals) {
+	if len(d.overflow.samples) == 1 {
+		d.priorCapacity = d.capacity
+	}
+	d.restartSustainedRate(current)
+	d.interval.hasOverflowSample = true
+	d.hasOverflowed = true
+	d.wasCongested = true
+	d.rampUp.isOver = true
+	d.losses.level = lossHeavy
+	d.jitter = max(d.jitter, maxJitter)
+	d.burst = burstMeter{current, current}
+
+	d.capacity = d.getOverflowCapacity()
+	d.lowerCapacity(d.capacity)
+	d.congestedCount = max(d.congestedCount, 1)
+	d.provenRates[d.congestedCount%len(d.provenRates)] = d.capacity
+	d.previousRate = min(d.previousRate, d.capacity)
+	d.lossLimiter.lowerLinkRate(d.capacity)
+}
+
+// undoOverflow returns to the estimate before an overflow that was not the link's.
+func (d *downlink) undoOverflow(now time.Time) {
+	d.overflow.samples = nil
+	d.hasOverflowed = false
+	d.wasCongested = false
+	d.jitter = minJitter
+	d.capacity = max(d.capacity, d.priorCapacity)
+	d.interval = newInterval(now, d.overflow.previous)
 }
 
 // isPoliced reports whether the loss has lasted too long to be that of the sources' uplinks, which adapt.
@@ -108,7 +165,7 @@ func (d *downlink) updateCapacity(rate float64, elapsed time.Duration) {
 		// The link may have been idle for a part of one of the two intervals.
 		d.provenRates[d.congestedCount%len(d.provenRates)] = max(rate, d.previousRate)
 	}
-	d.capacity = max(slices.Max(d.provenRates[:]), minCapacity)
+	d.capacity = max(slices.Max(d.provenRates[:]), d.lossLimiter.measuredRate, minCapacity)
 }
 
 // updateGain lowers the gain while the link is full and has a queue, and raises it while requests

@@ -7,10 +7,9 @@ const (
 	maxBurstBytes = 4 << 20
 	// The first window is firstFlightShare of the demand, or minFlightBytes.
 	firstFlightShare, minFlightBytes = 0.06, 6 * chunk.BlockSize
-	// It grows by slowFlightGain times the bytes received. From a demand of minLargeDemand on, and until an overflow,
-	// it grows by fastFlightGain times instead, up to maxFlightShare of the demand.
-	slowFlightGain, fastFlightGain = 0.2, 4
-	minLargeDemand, maxFlightShare = 4 * maxBurstBytes, 0.25
+	// It grows by slowFlightGain times the bytes received. Until an overflow it grows by fastFlightGain times them, up to
+	// maxFlightShare of the demand beyond reservedDemand: what a send ratio of 1.5 can lose once.
+	slowFlightGain, fastFlightGain, maxFlightShare = 0.2, 4, 0.3
 )
 
 // flightLimit bounds the outstanding bytes, which a policer drops when its burst ends.
@@ -42,6 +41,13 @@ func (l *flightLimit) updateSustainedRate(current arrivals) {
 	l.markCount++
 }
 
+// restartSustainedRate keeps a burst that has just ended out of sustainedRate.
+func (l *flightLimit) restartSustainedRate(current arrivals) {
+	for index := range l.marks {
+		l.marks[index] = current
+	}
+}
+
 func (l *flightLimit) getFirstWindow() float64 {
 	if l.isSeeking && l.getTotalDemand() <= initialWindow {
 		return initialWindow
@@ -51,8 +57,9 @@ func (l *flightLimit) getFirstWindow() float64 {
 
 // getRiskedBytes returns how many bytes may be outstanding beyond those of the sustained rate.
 func (l *flightLimit) getRiskedBytes(hasOverflowed bool) float64 {
-	if hasOverflowed || l.getTotalDemand() < minLargeDemand {
-		return l.getFirstWindow() + slowFlightGain*l.receivedBytes
+	slowLimit := l.getFirstWindow() + slowFlightGain*l.receivedBytes
+	if hasOverflowed {
+		return slowLimit
 	}
-	return min(l.getFirstWindow()+fastFlightGain*l.receivedBytes, maxFlightShare*l.getTotalDemand())
+	return max(slowLimit, min(l.getFirstWindow()+fastFlightGain*l.receivedBytes, maxFlightShare*(l.getTotalDemand()-reservedDemand)))
 }

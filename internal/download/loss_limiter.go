@@ -22,8 +22,9 @@ const (
 	// A limited reader requests safeRateShare of the link's rate. If under overrunShare arrives amid
 	// loss, that rate is too high.
 	safeRateShare, overrunShare = 0.8, 0.6
-	// One interval lowers that rate to no less than minKeptRateShare of it, since a short outage loses most packets too.
-	minKeptRateShare = 0.3
+	// A measured rate keeps the limit at measuredRateShare of it. Each lossy sample lowers that by measuredRateDecay,
+	// but no further than minSpacedRateShare if the link has spaced the packets that it passed.
+	measuredRateShare, measuredRateDecay, minSpacedRateShare = 0.85, 0.8, 0.75
 	// minSenderShare of that rate is the least limit of a source.
 	minSenderShare = 0.05
 	// Loss above maxBaseRatio always counts as excess.
@@ -53,6 +54,8 @@ type lossLimiter struct {
 	// floorRate is the rate of the first sample with excess loss, or of the latest below overrunShare. Loss above
 	// maxBaseRatio lowers provenRate only that far, because it may be random.
 	floorRate float64
+	// measuredRate is the least linkRate. The samples after an overflow are far below the link's rate.
+	measuredRate float64
 	// baseRatio is the loss outside of probes.
 	baseRatio float64
 	// cleanCount counts the samples since the last with excess loss. A probe starts after holdCount.
@@ -92,8 +95,6 @@ func (d *downlink) updateLossLimit(now time.Time, packetCount, missedCount int64
 	debt := l.excessCount - min(advanceBytes/fullPacketSize, maxLossDebt/2)
 	rate := byteCount / elapsed.Seconds()
 	hasQueue := d.losses.heavyRatio == maxBurstLossRatio
-	// A policer drops most packets once its burst has ended.
-	hasBurstEnded := !hasQueue && missedCount >= max(samplePackets, packetCount/2)
 	switch {
 	case debt <= 0, !l.isActive() && debt < minLossDebt:
 		if l.isActive() {
@@ -105,13 +106,10 @@ func (d *downlink) updateLossLimit(now time.Time, packetCount, missedCount int64
 		// A policer passes a few packets at any rate.
 		credibility := min(float64(packetCount-missedCount)/samplePackets, 1)
 		l.linkRate = max(credibility*rate, d.previousRate, minCapacity)
-		if hasBurstEnded {
-			l.lowerLinkRate(rate)
-		}
+		l.linkRate = cmp.Or(d.getMeasuredRate(), l.linkRate)
+		l.measuredRate = measuredRateShare * d.getMeasuredRate()
 		l.baseRatio = d.losses.baseRatio
 		return
-	case hasBurstEnded:
-		l.lowerLinkRate(rate)
 	}
 	d.jitter = max(d.jitter, maxJitter) // Without congestion, every burst would raise the capacity.
 	sample.packetCount += float64(packetCount)
@@ -126,15 +124,21 @@ func (d *downlink) updateLossLimit(now time.Time, packetCount, missedCount int64
 		}
 		l.endSample(min(int(debt/debtPerHold), holdLimit))
 	}
+	if d.rampUp.isLinkMeasured() {
+		l.measuredRate = max(l.measuredRate, minSpacedRateShare*d.getMeasuredRate())
+	}
+	l.linkRate = max(l.linkRate, l.measuredRate)
 	// A link with a queue passes no bursts, so its rate is known, and a lower one is that of a source.
 	if hasQueue {
 		l.linkRate = max(l.linkRate, slices.Max(d.provenRates[:]))
 	}
 }
 
-// lowerLinkRate moves linkRate toward rate without waiting for a sample, which would lose a window per latency.
+// lowerLinkRate does not wait for a sample, which would lose a window per latency.
 func (l *lossLimiter) lowerLinkRate(rate float64) {
-	l.linkRate = min(l.linkRate, max(rate, l.provenRate, minKeptRateShare*l.linkRate, minCapacity))
+	l.linkRate = min(l.linkRate, rate)
+	l.provenRate = min(l.provenRate, rate)
+	l.measuredRate = min(l.measuredRate, rate)
 }
 
 func (d *downlink) lowerCapacity(rate float64) {
@@ -163,6 +167,7 @@ func (l *lossLimiter) endSample(holdCount int) {
 			// A policer's burst may have raised provenRate, and the loss would then last.
 			l.provenRate = min(l.provenRate, max(rate, l.floorRate))
 		}
+		l.measuredRate *= measuredRateDecay
 		l.holdCount = holdCount
 		l.linkRate = l.provenRate
 		l.cleanCount = 0

@@ -54,18 +54,3 @@ func TestHeavyRandomLossDoesNotLowerTheLossLimitRepeatedly(t *testing.T) {
 	}
 	assertLinkRate(t, &d, linkRate)
 }
-
-func TestLossLimitFallsInTheIntervalThatEndsABurst(t *testing.T) {
-	d := newDownlink()
-	d.chargedBytes, d.chargedRate = 1e6, 1e6 // A sample lasts for this latency of 1 s.
-	addLossInterval(&d, 400, 0)
-	assertLinkRate(t, &d, addLossInterval(&d, 150, 250))
-	assertLinkRate(t, &d, addLossInterval(&d, 50, 200))
-}
-
-func TestShortOutageKeepsAShareOfTheLinkRate(t *testing.T) {
-	d := newDownlink()
-	linkRate := addLossInterval(&d, 400, 0)
-	addLossInterval(&d, 1, 200)
-	assertLinkRate(t, &d, 0.3*linkRate)
-}

@@ -78,7 +78,7 @@ func TestFlightLimitEndsOnlyAfterTheLongestBurst(t *testing.T) {
 	}
 }
 
-func TestOnlyLossOnMostPathsIsAnOverflow(t *testing.T) {
+func TestOnlyLossOnThePathsOfMostPacketsIsAnOverflow(t *testing.T) {
 	for lossyCount, isExpected := range []bool{false, false, true, true} {
 		d := newLinkDriver(50e6)
 		for index := range 3 {
@@ -86,7 +86,7 @@ func TestOnlyLossOnMostPathsIsAnOverflow(t *testing.T) {
 			if index < lossyCount {
 				missedCount = 10
 			}
-			d.receiveTrain(new(path), 2*chunk.BlockSize, 100*megabit, missedCount)
+			d.receiveTrain(new(path), chunk.BlockSize, 100*megabit, missedCount)
 		}
 		d.observeArrivals(d.getTime().Add(minIntervalDuration), d.current)
 		if d.hasOverflowed != isExpected {

@@ -54,6 +54,10 @@ func (d *downlink) observePathLoss(now time.Time, p *path, packetCount, missedCo
 		return
 	}
 	switch isRestricted := d.lossLimiter.isActive() || d.jitter > maxJitter; {
+	case d.overflow.isRefuted():
+		s.debt = max(s.debt, d.lossLimiter.excessCount)
+		d.endLossRestriction(p)
+		d.undoOverflow(now)
 	case isRestricted && !hasWitness:
 		s.debt = max(d.lossLimiter.excessCount, 0)
 		d.endLossRestriction(p)
@@ -62,6 +66,11 @@ func (d *downlink) observePathLoss(now time.Time, p *path, packetCount, missedCo
 	}
 	s.debt = max(s.debt-toleratedLossRatio*float64(packetCount), 0)
 	s.witnessedAt, p.witnessedAt = now, now
+}
+
+// isLossExplained reports whether there is evidence that the sources lose packets themselves.
+func (d *downlink) isLossExplained(now time.Time) bool {
+	return now.Sub(d.sourceOverloadedAt) < sourceOverloadTTL || now.Sub(d.sourceLoss.witnessedAt) < witnessTTL
 }
 
 func (d *downlink) mayWitness(now time.Time, p *path) bool {
