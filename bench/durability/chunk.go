@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/routing"
@@ -74,6 +75,9 @@ func (s *simulation) drawContact(isRented bool) wire.Contact {
 	contact := wire.Contact{AlwaysOn: isRented, Weight: placement.GetWeight(100 << 30)}
 	if isRented {
 		contact.Weight = placement.GetWeight(500 << 30)
+	}
+	if *isFilled {
+		contact.Space = identity.NewSpace(100<<30, 20<<30)
 	}
 	binary.BigEndian.PutUint64(contact.ID[24:], s.random.Uint64())
 	return contact
@@ -163,6 +167,23 @@ func (s *simulation) repairChunk(onlineCount int) {
 	}
 }
 
+// removeReplicas applies the moves of the rebalancer and of fast nodes.
+func (s *simulation) removeReplicas(onlineCount int) {
+	removeHolder := func(isRented bool) (isRemoved bool) {
+		index := slices.IndexFunc(s.holders, func(h holder) bool { return h.isOnline && h.contact.AlwaysOn == isRented })
+		if index >= 0 {
+			s.holders = slices.Delete(s.holders, index, index+1)
+		}
+		return index >= 0
+	}
+	// A rebalancer takes about a day to reach the chunk.
+	if *isFilled && onlineCount > s.replicaCount+placement.MaxSurplusCount && s.random.Float64() < 1.0/24 {
+		removeHolder(false)
+	} else if *evictionDays > 0 && onlineCount >= s.replicaCount && s.random.Float64() < 1/(24**evictionDays) && removeHolder(true) {
+		s.addHolders(placement.Goal{Count: s.replicaCount, Demand: placement.LowDemand})
+	}
+}
+
 func simulateChunk(replicaCount int, keepsMix bool) steadyState {
 	s := &simulation{replicaCount: replicaCount, keepsMix: keepsMix, random: rand.New(rand.NewPCG(*seed, 2))}
 	stepCount := *yearCount * hoursPerYear
@@ -175,6 +196,7 @@ func simulateChunk(replicaCount int, keepsMix bool) steadyState {
 			s.addHolders(placement.Goal{Count: placement.ReplicaCount})
 		case onlineCount > 0:
 			s.repairChunk(onlineCount)
+			s.removeReplicas(onlineCount)
 			fallthrough
 		default:
 			stateCounts[survivors.rented][survivors.home]++

@@ -20,6 +20,8 @@ var (
 	outageHours  = flag.Float64("outage-hours", 8, "mean outage of a home node")
 	yearCount    = flag.Int("years", 8000, "simulated years for each replica count")
 	seed         = flag.Uint64("seed", 1, "seed of the simulation")
+	isFilled     = flag.Bool("filled", false, "rented nodes keep their remaining space for new chunks, so that an old one has one rented replica")
+	evictionDays = flag.Float64("eviction-days", 0, "with -filled, mean time until a rented node evicts that replica too; 0 is never")
 	comparesEach = flag.Bool("compare", false, "also print the model with only some of the product's rules")
 )
 

@@ -37,6 +37,9 @@ func (n *Node) createMaintenance() {
 	})
 	if n.store != nil {
 		n.addWorker(func(ctx context.Context) { n.repair.Run(rpc.WithReplyCounter(ctx, &n.repairReplyBytes)) })
+		n.addWorker(func(ctx context.Context) {
+			n.repair.RunTiering(rpc.WithReplyCounter(ctx, &n.repairReplyBytes), n.server.GetDemand())
+		})
 		n.createRebuild()
 	}
 }

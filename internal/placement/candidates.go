@@ -33,6 +33,8 @@ type candidate struct {
 	isPrimary, isFull bool
 	// isAllocationUsed means that the holders in allocation have its share of the replicas.
 	isAllocationUsed bool
+	// isNegligible means that the node is full, and too small ever to have had a share.
+	isNegligible bool
 	// isDeferred means that the node has left its turn in the order by speed to the order by space.
 	isDeferred bool
 }

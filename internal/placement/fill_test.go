@@ -211,9 +211,9 @@ func TestFalseCapacityAttractsLittle(t *testing.T) {
 	for range chunkCount {
 		f.EvictReplicas(f.Upload(f.drawKey()))
 	}
-	for _, claimant := range claimants {
-		if share := float64(len(claimant.Chunks)) / (chunkCount * placement.ReplicaCount); share > 0.04 {
-			t.Errorf("node %+v has a share of %.3f of the replicas, expected at most 0.04", claimant.Record, share)
+	for index, claimant := range claimants {
+		if share := float64(len(claimant.Chunks)) / (chunkCount * placement.ReplicaCount); share > 0.05 {
+			t.Errorf("claimant %d has a share of %.3f of the replicas, expected at most 0.05, a quarter of what the claim would earn", index, share)
 		}
 	}
 }

@@ -86,10 +86,14 @@ func (i *Input) listCounted() (counted []wire.Contact) {
 }
 
 func (i *Input) isFull(contact *wire.Contact) bool {
-	if i.Size < MinLargeChunkSize {
-		return i.Full[contact.ID] && !contact.Space.HasSmallRoom()
+	space := contact.Space
+	if i.Size >= MinLargeChunkSize && space.IsFull() && !i.IgnoresSpace {
+		return true
 	}
-	return i.Full[contact.ID] || contact.Space.IsFull() && !i.IgnoresSpace
+	// Full is about a chunk of the largest size, of which a node also keeps room for an urgent repair.
+	freeBytes := space.GetCapacity() * space.GetFreeRatio()
+	fitsSmallerChunk := freeBytes < 2*chunk.MaxSize && freeBytes > float64(2*i.Size+chunk.BlockSize) || i.Size < MinLargeChunkSize && space.HasSmallRoom()
+	return i.Full[contact.ID] && !fitsSmallerChunk
 }
 
 // Plan lists the copies that reach a Goal.

@@ -22,6 +22,12 @@ func predictHolders(input *Input) []wire.Contact {
 	}
 	input.Goal.Demand = HighDemand
 	s := newSelection(input, nil)
+	// A node that is full now may have had room for the chunk.
+	fastest := s.findBest(func(c *candidate) preference {
+		p := s.getSpeedPreference(c)
+		p.isFull = c.isNegligible
+		return p
+	}).contact
 	s.chooseTargets(ReplicaCount - 1)
 	var likely []*wire.Contact
 	for index := range len(s.candidates) - len(s.remaining) {
@@ -34,7 +40,7 @@ func predictHolders(input *Input) []wire.Contact {
 	if s.hasUnevenSpace {
 		// An older chunk was placed under other fill levels, which its holders' capacities outlast.
 		largest := s.listByCapacity(3)
-		likely = slices.Concat(likely[:1], largest[:1], likely[1:2], largest[1:], likely[2:])
+		likely = slices.Concat(likely[:1], []*wire.Contact{fastest}, largest[:1], likely[1:2], largest[1:], likely[2:])
 	} else {
 		likely = slices.Insert(likely, 1, keeper)
 	}

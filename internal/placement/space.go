@@ -51,16 +51,11 @@ func (s *selection) initializeSpaceRules(input *Input) {
 		if !c.contact.Space.IsKnown() && !c.isFull {
 			c.freeRatio = cmp.Or(s.meanFreeRatio, 1)
 		}
-		// A full node that is tiny has never had a share.
-		isNegligible := c.isFull && c.contact.Space.GetCapacity() < input.Scale.unit/MaxPositionCount
-		s.hasUnevenSpace = s.hasUnevenSpace || !isNegligible && c.freeRatio < minRelativeFreeRatio
+		c.isNegligible = c.isFull && c.contact.Space.GetCapacity() < input.Scale.unit/MaxPositionCount
+		s.hasUnevenSpace = s.hasUnevenSpace || !c.isNegligible && c.freeRatio < minRelativeFreeRatio
 	}
 	s.hasFastTier = s.weights.hasFastTier(input.Reachable[:min(len(input.Reachable), routing.NeighborhoodSize)])
 }
-
-// keepsFastTier lets new chunks use the space of fast nodes ahead of their share. It gains fast reads of new chunks, and
-// is off until those nodes can evict replicas; see journal/unequal-disks.md.
-const keepsFastTier = false
 
 // isReserved reports whether c keeps its remaining space from this chunk.
 func (s *selection) isReserved(c *candidate) bool {
@@ -82,7 +77,7 @@ func (s *selection) keepsTurn(c *candidate) bool {
 	return c.freeRatio >= minRelativeFreeRatio*s.meanFreeRatio && !s.isReserved(c)
 }
 
-// getSpacePreference gives each node replicas in proportion to its free bytes, so all become full together.
+// getSpacePreference gives equally full nodes replicas in proportion to their capacities.
 func (s *selection) getSpacePreference(c *candidate) preference {
 	p := preference{isFull: c.isFull, overlap: c.overlap, pool: nearPool, isAllocationUsed: c.isAllocationUsed, score: c.variate}
 	isLastAlwaysOn := s.hasHomeNodes && s.holders.home == 0 && s.holders.reachable >= ReplicaCount-1 && !IsHomeNode(*c.contact)
@@ -98,9 +93,9 @@ func (s *selection) getSpacePreference(c *candidate) preference {
 	case c.isPrimary && s.holders.primary == 0:
 		p.score /= firstPrimaryBonus
 	}
-	// The square makes a node that lags catch up. Its bound keeps a new node from taking a replica of every chunk near it.
+	// The cube makes a node that lags catch up. With its bound, an empty node or a false claim earns data only gradually.
 	lag := min(c.freeRatio/s.meanFreeRatio, maxLag)
-	p.score /= c.capacity * c.freeRatio * lag * lag
+	p.score /= c.capacity * lag * lag * lag
 	return p
 }
 

@@ -9,6 +9,9 @@ const (
 	lastEvictionRatio = 0.15
 	// EvictionSampleSize replicas are compared for each eviction, and the least recently used one leaves.
 	EvictionSampleSize = 6
+	// MaxSurplusCount replicas beyond a large chunk's count stay on nodes that are more than half full. Without a limit, home
+	// nodes that return after their replacement would raise the storage of a filled network from 6.8 to 7.7 times its content.
+	MaxSurplusCount = 1
 	// maxHeadroomRatio bounds a fast node's free ratio over that of its target, so that both become full together.
 	maxHeadroomRatio = 3
 )

@@ -109,5 +109,5 @@ func (w weighting) hasFastTier(contacts []wire.Contact) bool {
 			primaryCount++
 		}
 	}
-	return keepsFastTier && 3*primaryCount <= 2*len(contacts)
+	return 3*primaryCount <= 2*len(contacts)
 }

@@ -29,8 +29,8 @@ const (
 	maxKnownNeighbors = 256
 	// minTargetRoom keeps a move from leaving its target full.
 	minTargetRoom = 2 * chunk.MaxSize
-	// maxMoveFailures ends a pass.
-	maxMoveFailures = 8
+	// maxMoveFailures end a pass, and so do maxUnmovedCount chunks in a row that stay, which take about 0.3 s of CPU time.
+	maxMoveFailures, maxUnmovedCount = 8, 8192
 	// A node with room moves only the large chunks that have fewer than minPrimaryCount primary holders.
 	// That is below placement.PrimaryCount, so that one node's change of class moves nothing.
 	minPrimaryCount = 2
@@ -40,14 +40,15 @@ const (
 func (s *Service) runRebalancer(ctx context.Context) {
 	dueAt := time.Now().Add(s.config.getSlowInterval())
 	knownNeighbors, _ := lru.New[identity.NodeID, struct{}](maxKnownNeighbors) // Only a size below 1 is an error.
+	var cursor store.Location
 	for s.sleepWithJitter(ctx, joinPollInterval) {
-		usage := s.Store.GetUsage()
-		// A paused node leaves the rest of its traffic budget to readers.
-		if usage.Quota < s.drain.configuredQuota || s.Store.IsPaused() {
+		if !s.mayMoveReplicas() {
 			continue
 		}
-		pass := &rebalancePass{Service: s, self: s.getOwnContact(), freeBytes: make(map[identity.NodeID]int64), full: make(map[identity.NodeID]bool)}
+		usage := s.Store.GetUsage()
+		pass := &rebalancePass{Service: s, cursor: &cursor, self: s.getOwnContact(), freeBytes: make(map[identity.NodeID]int64), full: make(map[identity.NodeID]bool)}
 		pass.uploadLimit = s.Store.GetUploadLimit()
+		pass.isHalfFull = 2*usage.UsedBytes > pass.uploadLimit
 		pass.isFull = float64(usage.UsedBytes+chunk.MaxSize) > fullRatio*float64(pass.uploadLimit) || errors.Is(s.Store.GetWriteError(), store.ErrDiskFull)
 		if pass.isFull {
 			pass.targetBytes = int64(relievedRatio * float64(min(usage.UsedBytes+chunk.MaxSize, usage.Quota)))
@@ -67,6 +68,11 @@ func (s *Service) runRebalancer(ctx context.Context) {
 			dueAt = time.Now().Add(s.config.getSlowInterval())
 		}
 	}
+}
+
+// mayMoveReplicas is false during a drain, and while the node leaves the rest of its traffic budget to readers.
+func (s *Service) mayMoveReplicas() bool {
+	return s.Store.GetUsage().Quota >= s.drain.configuredQuota && !s.Store.IsPaused()
 }
 
 // listNeighbors returns the closest nodes, and the NAT nodes that one of them relays for. No routing table
@@ -93,10 +99,12 @@ func containsNode(contacts []wire.Contact, id identity.NodeID) bool {
 // it would. Readers therefore guess better after each move, and no replica moves back.
 type rebalancePass struct {
 	*Service
-	self        wire.Contact
-	isFull      bool
-	targetBytes int64
-	uploadLimit int64
+	// cursor is where a pass that has reached maxUnmovedCount has stopped.
+	cursor             *store.Location
+	self               wire.Contact
+	isFull, isHalfFull bool
+	targetBytes        int64
+	uploadLimit        int64
 	// attached has the neighbors behind NAT, and this node if it is one.
 	attached []wire.Contact
 	// freeBytes has the room of each node that was asked, and full those with too little.
@@ -115,8 +123,15 @@ func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 		p.attached = append(p.attached, p.self)
 	}
 	isComplete = true
-	failureCount := 0
-	for key := range p.Store.IterateKeys(chunk.Key{}) {
+	start, failureCount, unmovedCount := *p.cursor, 0, 0
+	*p.cursor = store.Location{}
+	for location := range p.Store.IterateLocations(start) {
+		key := location.Key
+		unmovedCount++
+		if unmovedCount > maxUnmovedCount {
+			*p.cursor = location
+			break
+		}
 		if p.Store.GetUsage().UsedBytes <= p.targetBytes || failureCount == maxMoveFailures || p.Store.IsPaused() || ctx.Err() != nil {
 			break
 		}
@@ -124,23 +139,26 @@ func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 		isComplete = isComplete && isKnown
 		size, _ := p.Store.GetSize(key)
 		job := upload.Job{Key: key, Size: size, Goal: p.getHandoffGoal(key), YieldsReserve: true}
+		job.Goal.Demand = placement.LowDemand // A fast node would evict the replica again.
 		if p.Store.GetUsage().UsedBytes > p.uploadLimit {
 			job.Goal.Count = placement.ReplicaCount // Optional replicas give way until the repair reserve is free again.
 		}
 		if !isKnown || !p.shouldMove(ctx, job, coholders) {
 			continue
 		}
-		if err := p.moveReplica(ctx, job); err != nil && !upload.IsDenylistRefusal(err) {
+		if err := p.moveReplica(ctx, job); err == nil {
+			unmovedCount = 0
+		} else if !upload.IsDenylistRefusal(err) {
 			failureCount++
 		}
 	}
 	return isComplete
 }
 
-func (p *rebalancePass) listPresentCoholders(key chunk.Key) (present []wire.Contact, isKnown bool) {
-	coholders, isKnown := p.coholders.appendCoholders(nil, key)
+func (s *Service) listPresentCoholders(key chunk.Key) (present []wire.Contact, isKnown bool) {
+	coholders, isKnown := s.coholders.appendCoholders(nil, key)
 	for _, coholder := range coholders {
-		holder, _ := p.presence.findHolder(provider.GetHolderTag(coholder))
+		holder, _ := s.presence.findHolder(provider.GetHolderTag(coholder))
 		isKnown = isKnown && holder.State != placement.Unknown
 		if holder.State == placement.Verified {
 			present = append(present, holder.Contact)
@@ -153,6 +171,9 @@ func (p *rebalancePass) listPresentCoholders(key chunk.Key) (present []wire.Cont
 func (p *rebalancePass) shouldMove(ctx context.Context, job upload.Job, coholders []wire.Contact) bool {
 	if len(coholders) < placement.ReplicaCount-1 || !p.isFull && job.Size < placement.MinLargeChunkSize {
 		return false
+	}
+	if p.isHalfFull && p.isLastOfTooMany(job, coholders) {
+		return true
 	}
 	input := p.buildInput(job, coholders)
 	input.IgnoresSpace = true
@@ -169,10 +190,7 @@ func (p *rebalancePass) shouldMove(ctx context.Context, job upload.Job, coholder
 		return false
 	}
 	input.Full = p.full
-	input.Holders = []placement.Holder{{Contact: p.self, State: placement.Absent}}
-	for _, coholder := range coholders {
-		input.Holders = append(input.Holders, placement.Holder{Contact: coholder, State: placement.Verified})
-	}
+	input.Holders = p.listHoldersWithoutSelf(coholders)
 	for {
 		plan := placement.PlanCopies(input)
 		if plan.CopyCount == 0 {
@@ -189,6 +207,19 @@ func (p *rebalancePass) shouldMove(ctx context.Context, job upload.Job, coholder
 			return true
 		}
 	}
+}
+
+// isLastOfTooMany reports whether a large chunk has too many surplus replicas, and this node is the one to drop its own.
+func (p *rebalancePass) isLastOfTooMany(job upload.Job, coholders []wire.Contact) bool {
+	if job.Size < placement.MinLargeChunkSize || len(coholders) < p.getReplicaCount(job.Key)+placement.MaxSurplusCount {
+		return false
+	}
+	var holders []wire.Contact
+	for _, holder := range p.listHoldersWithoutSelf(coholders) {
+		holders = append(holders, holder.Contact)
+	}
+	ranked := placement.RankForSize(job.Key, job.Size, holders)
+	return ranked[len(ranked)-1].ID == p.self.ID && !placement.SharesDomains(coholders)
 }
 
 // isSlowestOfSlowHolders reports whether a chunk lacks primary holders, and this node is the one to make room.
@@ -244,16 +275,16 @@ func (p *rebalancePass) reserveRoom(ctx context.Context, target wire.Contact, si
 	return !p.full[target.ID]
 }
 
-func (p *rebalancePass) moveReplica(ctx context.Context, job upload.Job) error {
-	if !p.Endpoint.Throttle.Wait(ctx, 0) {
+func (s *Service) moveReplica(ctx context.Context, job upload.Job) error {
+	if !s.Endpoint.Throttle.Wait(ctx, 0) {
 		return context.Cause(ctx)
 	}
-	if err := p.budget.acquireBytes(ctx, proofSurveyBytes+int64(job.Size)); err != nil {
+	if err := s.budget.acquireBytes(ctx, proofSurveyBytes+int64(job.Size)); err != nil {
 		return err
 	}
-	if err := p.drain.slot.Acquire(ctx, 1); err != nil {
+	if err := s.drain.slot.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer p.drain.slot.Release(1)
-	return p.handOffChunk(ctx, job)
+	defer s.drain.slot.Release(1)
+	return s.handOffChunk(ctx, job)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/placement"
 )
 
 // journal/read-order.md has the measurements behind these constants.
@@ -43,7 +44,8 @@ type extent struct {
 // diskReader reads replicas. Readers ask for a chunk in dozens of ascending ranges, and a hard disk
 // would seek for each. So a slow disk is read ahead in extents, and each byte only once.
 type diskReader struct {
-	store ChunkReader
+	store  ChunkReader
+	demand placement.DemandTracker
 
 	mu      sync.Mutex
 	extents *simplelru.LRU[extentID, *extent]
@@ -124,6 +126,7 @@ func (d *diskReader) openChunk(read *rangeRead, startLoad func(func())) *diskChu
 }
 
 func (c *diskChunk) ReadBlocks(key chunk.Key, first, count int, buffer []byte) (data []byte, err error) {
+	c.demand.RecordUse(key, c.size, count*chunk.BlockSize)
 	if !c.usesExtents && c.isStalled {
 		return nil, errNotReady
 	}

@@ -45,6 +45,9 @@ func (s *Server) registerStoreHandlers() {
 	rpc.Handle(s.Endpoint, s.handleStore)
 }
 
+// GetDemand returns the record of a storage node's reads and writes.
+func (s *Server) GetDemand() *placement.DemandTracker { return &s.disk.demand }
+
 func (s *Server) handleStore(request *rpc.Request, message *wire.Store) {
 	if request.BodySize > chunk.MaxSize {
 		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("chunk of %d bytes exceeds the limit of %d", request.BodySize, chunk.MaxSize)))
@@ -145,6 +148,7 @@ func (s *Server) receiveChunk(ctx context.Context, request *rpc.Request, message
 	request.ReplyWithin(diskWriteTimeout, func() wire.Message {
 		err := reservation.Commit(message.Key, data, message.Authorization)
 		s.raiseReplicaCount(message)
+		s.disk.demand.RecordUse(message.Key, len(data), 0)
 		return s.signReceipt(message, len(data), err)
 	})
 }
