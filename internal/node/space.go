@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// spaceInterval is how often the store's space is compared with the peer record, since each change goes to all nodes.
-	spaceInterval = 20 * time.Second
+	// The store's space is compared with the peer record every spaceInterval. After a change, which goes to all nodes, a
+	// small network can afford to do so sooner.
+	spaceInterval, spaceIntervalPerNode = 20 * time.Second, 30 * time.Millisecond
 	// A node counts as empty from emptyFreeRatio on, and a network as filled once a third of its capacity is on nodes
 	// below filledFreeRatio. Below that, the usual reserve covers the urgent repairs after a loss of 40% of the nodes.
 	emptyFreeRatio, filledFreeRatio = 0.9, 0.5
@@ -25,8 +26,8 @@ func (n *Node) startSpaceAnnouncer() {
 	n.addWorker(n.runSpaceAnnouncer)
 }
 
-func (n *Node) announceSpace(space identity.Space) {
-	n.endpoint.Self.UpdateRecord(func(record *identity.Record) {
+func (n *Node) announceSpace(space identity.Space) (isChanged bool) {
+	return n.endpoint.Self.UpdateRecord(func(record *identity.Record) {
 		if !space.IsCloseTo(record.Space) {
 			record.Space = space
 		}
@@ -47,7 +48,9 @@ func (n *Node) runSpaceAnnouncer(ctx context.Context) {
 			n.store.ExtendReserve(time.Until(joinDeadline))
 			joinDeadline = time.Time{}
 		}
-		n.announceSpace(space)
+		if n.announceSpace(space) {
+			delay = max(time.Duration(n.endpoint.Table.CountEntries())*spaceIntervalPerNode, time.Second)
+		}
 	}
 }
 

@@ -131,7 +131,7 @@ func (s *selection) addCandidate(input *Input, contact *wire.Contact, pool pool)
 
 // addPosition credits c, unless it is nil, with one position near the key.
 func (s *selection) addPosition(input *Input, c *candidate) {
-	if c != nil && input.Size >= MinLargeChunkSize && !input.IgnoresSpace {
+	if c != nil && !input.IgnoresSpace {
 		c.capacity += input.Scale.getPositionCapacity(c.contact.Space)
 	}
 }

@@ -66,7 +66,7 @@ type Input struct {
 	// Attached are nodes behind NAT, in order of preference.
 	Attached []wire.Contact
 	// Distant has a node once for each of its derived positions among the 20 closest nodes, and then farther nodes
-	// with room if those have little. Only a large chunk has them.
+	// with room if those have little.
 	Distant []wire.Contact
 	Scale   Scale
 	// IgnoresSpace gives the order by speed alone, on which nodes agree whatever they know of each other's fill.

@@ -34,7 +34,7 @@ func predictHolders(input *Input) []wire.Contact {
 		likely = append(likely, s.candidates[index].contact)
 	}
 	// The first release chose among the 20 closest alone, as for a small chunk.
-	near := newSelection(&Input{Key: input.Key, Reachable: input.Reachable}, nil)
+	near := newSelection(&Input{Key: input.Key, Reachable: input.Reachable, IgnoresSpace: true}, nil)
 	near.chooseTargets(1)
 	keeper := near.candidates[0].contact
 	if s.hasUnevenSpace {

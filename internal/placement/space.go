@@ -22,7 +22,7 @@ const (
 	reservedFreeRatio = 0.3
 )
 
-// spaceRules decides which replicas of a large chunk go by space.
+// spaceRules decides which replicas go by space.
 type spaceRules struct {
 	// meanFreeRatio is that of the capacity near the key, or 0 if it is unknown or full.
 	meanFreeRatio float64
@@ -30,11 +30,13 @@ type spaceRules struct {
 	hasUnevenSpace bool
 	// hasFastTier means that the primary nodes are a minority, whose space is worth more than that of the others.
 	hasFastTier bool
+	isSmall     bool
 	demand      Demand
 }
 
 func (s *selection) initializeSpaceRules(input *Input) {
 	s.demand = input.Goal.Demand
+	s.isSmall = input.Size < MinLargeChunkSize
 	capacity, freeBytes := 0.0, 0.0
 	for index := range s.candidates {
 		if c := &s.candidates[index]; c.contact.Space.IsKnown() {
@@ -54,7 +56,7 @@ func (s *selection) initializeSpaceRules(input *Input) {
 		c.isNegligible = c.isFull && c.contact.Space.GetCapacity() < input.Scale.unit/MaxPositionCount
 		s.hasUnevenSpace = s.hasUnevenSpace || !c.isNegligible && c.freeRatio < minRelativeFreeRatio
 	}
-	s.hasFastTier = s.weights.hasFastTier(input.Reachable[:min(len(input.Reachable), routing.NeighborhoodSize)])
+	s.hasFastTier = !s.isSmall && s.weights.hasFastTier(input.Reachable[:min(len(input.Reachable), routing.NeighborhoodSize)])
 }
 
 // isReserved reports whether c keeps its remaining space from this chunk.
@@ -69,6 +71,8 @@ func (s *selection) keepsTurn(c *candidate) bool {
 		return true
 	case c.isFull || c.isDeferred:
 		return false
+	case s.isSmall && s.turns.reachable < PrimaryCount:
+		return true // Every reader predicts these, and its lookup is the whole download.
 	case s.hasFastTier && c.isPrimary && s.demand == HighDemand && s.holders.primary < PrimaryCount:
 		return true
 	case s.hasFastTier && c.isPrimary && s.demand != LowDemand && s.holders.primary == 0:

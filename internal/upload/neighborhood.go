@@ -54,15 +54,21 @@ type fartherNodes struct{ farther, distant []wire.Contact }
 
 // listFartherNodes uses this node's table if it is wide, and otherwise that of the nearest version 3 node in closest.
 func (u *Uploader) listFartherNodes(ctx context.Context, job *Job, closest []wire.Contact) (nodes fartherNodes) {
-	isLarge := job.Size >= placement.MinLargeChunkSize
-	if u.controls.DisableSpillover || len(closest) == 0 || !isLarge && !placement.HasFewHosts(closest) {
+	if u.controls.DisableSpillover || len(closest) == 0 {
 		return nodes
 	}
 	target, edge, table := identity.NodeID(job.Key), closest[len(closest)-1].ID, u.endpoint.Table
 	// An overloaded writer's lookup leaves out the nodes whose answers were late, so it can be short in any network.
 	isSmallNetwork := max(len(closest), table.CountLive()) < routing.NeighborhoodSize
-	if table.Covers(target) || isSmallNetwork || !isLarge {
-		nodes.farther = table.FindClosest(routing.Query{Target: target, Count: placement.SearchWidth})
+	// A small chunk is not worth another round trip while the closest nodes have room.
+	isSmall := job.Size < placement.MinLargeChunkSize
+	staysNear := isSmall && 2*countFull(closest) < len(closest)
+	if table.Covers(target) || isSmallNetwork || staysNear {
+		width := placement.SearchWidth
+		if isSmall && !placement.HasFewHosts(closest) {
+			width = routing.NeighborhoodSize
+		}
+		nodes.farther = table.FindClosest(routing.Query{Target: target, Count: width})
 		nodes.distant = u.finder.Map.ListDistant(job.Key, nodes.farther)
 	} else {
 		nodes = u.askInformant(ctx, target, closest)
@@ -70,12 +76,21 @@ func (u *Uploader) listFartherNodes(ctx context.Context, job *Job, closest []wir
 	isUnusable := func(contact wire.Contact) bool { return !contact.Address.IsValid() || contact.ID == u.endpoint.Self.ID }
 	nodes.distant = slices.DeleteFunc(nodes.distant, func(contact wire.Contact) bool {
 		isUnanswered := routing.CompareDistance(target, contact.ID, edge) <= 0 && !slices.ContainsFunc(closest, func(near wire.Contact) bool { return near.ID == contact.ID })
-		return !isLarge || isUnusable(contact) || isUnanswered
+		return isUnusable(contact) || isUnanswered
 	})
 	nodes.farther = slices.DeleteFunc(nodes.farther, func(contact wire.Contact) bool {
 		return isSmallNetwork || isUnusable(contact) || routing.CompareDistance(target, contact.ID, edge) <= 0
 	})
 	return nodes
+}
+
+func countFull(contacts []wire.Contact) (count int) {
+	for _, contact := range contacts {
+		if contact.Space.IsFull() && !contact.Space.HasSmallRoom() {
+			count++
+		}
+	}
+	return count
 }
 
 func (u *Uploader) askInformant(ctx context.Context, target identity.NodeID, closest []wire.Contact) fartherNodes {

@@ -60,12 +60,10 @@ func (w *write) planCopies(nodes fartherNodes) placement.Plan {
 		Key: w.job.Key, Size: w.job.Size, Goal: w.getStageGoal(), Group: w.group, Holders: w.listHolders(),
 		Reachable: w.neighborhood.Closest, Farther: nodes.farther, Attached: w.rankAttached(), Full: make(map[identity.NodeID]bool),
 	}
-	if w.job.Size >= placement.MinLargeChunkSize {
-		input.Distant = slices.DeleteFunc(slices.Concat(nodes.distant, w.neighborhood.Offered), func(contact wire.Contact) bool {
-			return contact.ID == w.uploader.endpoint.Self.ID || contact.Via != nil && contact.Via.ID == w.uploader.endpoint.Self.ID
-		})
-		input.Scale = w.uploader.finder.Map.GetScale()
-	}
+	input.Distant = slices.DeleteFunc(slices.Concat(nodes.distant, w.neighborhood.Offered), func(contact wire.Contact) bool {
+		return contact.ID == w.uploader.endpoint.Self.ID || contact.Via != nil && contact.Via.ID == w.uploader.endpoint.Self.ID
+	})
+	input.Scale = w.uploader.finder.Map.GetScale()
 	maps.Copy(input.Full, w.neighborhood.Full)
 	for _, contact := range slices.Concat(input.Attached, input.Distant) {
 		if w.estimateTransferTime(w.estimateRelayRate(contact)) > maxRelayTime {
@@ -78,12 +76,13 @@ func (w *write) planCopies(nodes fartherNodes) placement.Plan {
 // chooseTargets plans with the candidates beyond the lookup too, of which only those chosen are contacted.
 func (w *write) chooseTargets(ctx context.Context) placement.Plan {
 	nodes := w.uploader.listFartherNodes(ctx, &w.job, w.neighborhood.Closest)
-	if w.job.Size < placement.MinLargeChunkSize {
-		return w.planCopies(nodes)
-	}
 	plan := w.planInGroup(nodes)
 	for range maxQueryRounds {
-		hasUnusable := w.queryFartherTargets(ctx, plan.Targets[:min(len(plan.Targets), plan.CopyCount)])
+		targets := plan.Targets[:min(len(plan.Targets), plan.CopyCount)]
+		if !slices.ContainsFunc(targets, w.needsQuery) {
+			break
+		}
+		hasUnusable := w.queryFartherTargets(ctx, targets)
 		plan = w.planCopies(nodes)
 		if !hasUnusable {
 			break
@@ -95,7 +94,7 @@ func (w *write) chooseTargets(ctx context.Context) placement.Plan {
 // planInGroup keeps a new chunk apart from the preceding ones. A repair has no group, so that two holders
 // that repair the same chunk choose the same target.
 func (w *write) planInGroup(nodes fartherNodes) placement.Plan {
-	if w.job.IsRepair || len(w.receipts) > 0 {
+	if w.job.IsRepair || len(w.receipts) > 0 || w.job.Size < placement.MinLargeChunkSize {
 		return w.planCopies(nodes)
 	}
 	u := w.uploader
