@@ -10,12 +10,12 @@ import (
 	"github.com/lumen-archive/lumen/internal/placement"
 )
 
-// The small nodes have room for 2 replicas of each chunk. A large node is among the 20 closest to under half of the keys.
+// The small nodes alone have room for all replicas. A large node is among the 20 closest to under half of the keys.
 func TestLargeDisksTakeChunksFromAnywhereInTheKeySpace(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		const smallCount, largeCount, chunkCount = 48, 5, 48
 		cluster := nodetest.NewCluster(t, smallCount+largeCount, func(index int) nodetest.Options {
-			options := nodetest.Options{Config: node.Config{Quota: 900 << 10}}
+			options := nodetest.Options{Config: node.Config{Quota: 2 << 20, ProviderLimit: 10_000}}
 			if index >= smallCount {
 				options.Config.Quota = 100 << 20
 			}
@@ -31,8 +31,8 @@ func TestLargeDisksTakeChunksFromAnywhereInTheKeySpace(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		for _, member := range cluster.Nodes[smallCount:] {
-			if count := member.GetStatus().ChunkCount; count < chunkCount*2/3 {
-				t.Errorf("a large node with NAT %q has %d of %d chunks, expected two thirds", member.Options.NAT, count, chunkCount)
+			if count := member.GetStatus().ChunkCount; count <= chunkCount/2 {
+				t.Errorf("a large node with NAT %q has %d of %d chunks, expected most", member.Options.NAT, count, chunkCount)
 			}
 		}
 	})
