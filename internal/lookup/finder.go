@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -197,7 +198,9 @@ func (f *Finder) findClosestUntil(ctx context.Context, search *Search, count int
 	result, target := Neighborhood{
 		Relays: make(map[identity.NodeID][]wire.Contact), SpareRates: make(map[identity.NodeID]int64), Full: make(map[identity.NodeID]bool),
 	}, search.target
+	spaces := make(map[identity.NodeID]identity.Space)
 	onReply := func(sender wire.Contact, reply *wire.Peers) {
+		spaces[sender.ID] = reply.Space
 		if reply.Full {
 			result.Full[sender.ID] = true
 		}
@@ -228,6 +231,10 @@ func (f *Finder) findClosestUntil(ctx context.Context, search *Search, count int
 	}
 	slices.SortFunc(result.Attached, func(a, b wire.Contact) int { return routing.CompareDistance(target, a.ID, b.ID) })
 	result.Closest = search.ListWindow(time.Now())
+	for index := range result.Closest {
+		contact := &result.Closest[index]
+		contact.Space = cmp.Or(spaces[contact.ID], contact.Space)
+	}
 	return result, err
 }
 

@@ -96,7 +96,7 @@ func (t *Table) ReportAlive(record identity.Record, signed identity.SignedRecord
 	if e.roundTrip == 0 && roundTrip > 0 {
 		t.typicalRoundTrip += (roundTrip - t.typicalRoundTrip) / 8
 	}
-	if record.Sequence < e.sequence && e.space.IsKnown() {
+	if record.Sequence <= e.sequence && e.space.IsKnown() {
 		contact.Space = e.space // A session keeps the record of its handshake.
 	}
 	e.setAlive(contact, alternate)

@@ -44,6 +44,7 @@ func (s *Server) handleFindNode(request *rpc.Request, findNode *wire.FindNode) {
 		if findNode.Providers {
 			s.addReplicas(peers, chunk.Key(findNode.Target))
 		}
+		peers.Space = s.Storage.Store.DescribeSpace()
 		peers.Full = !s.Storage.Store.AcceptsUploads()
 		if s.Endpoint.Version >= 2 {
 			peers.SpareRate = getSpareRate(s.Endpoint.Transport.GetLoad())

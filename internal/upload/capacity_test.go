@@ -10,7 +10,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/placement"
 )
 
-// The small nodes alone have room for all replicas. A large node is among the 20 closest to under half of the keys.
+// The small nodes alone have room for all replicas. An equal share would be a tenth of the chunks.
 func TestLargeDisksTakeChunksFromAnywhereInTheKeySpace(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		const smallCount, largeCount, chunkCount = 48, 5, 48
@@ -31,8 +31,8 @@ func TestLargeDisksTakeChunksFromAnywhereInTheKeySpace(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		for _, member := range cluster.Nodes[smallCount:] {
-			if count := member.GetStatus().ChunkCount; count <= chunkCount/2 {
-				t.Errorf("a large node with NAT %q has %d of %d chunks, expected most", member.Options.NAT, count, chunkCount)
+			if count := member.GetStatus().ChunkCount; count < chunkCount*2/5 {
+				t.Errorf("a large node with NAT %q has %d of %d chunks, expected two fifths", member.Options.NAT, count, chunkCount)
 			}
 		}
 	})

@@ -31,6 +31,8 @@ type Peers struct {
 	SpareRate uint32 `cbor:"7,keyasint,omitempty"`
 	// Predicted has the likely holders of a chunk of Get.ExpectedSize bytes, best first.
 	Predicted Contacts `cbor:"8,keyasint,omitempty"`
+	// Space is the sender's, in an answer to FindNode. The caller's session may have an older record.
+	Space identity.Space `cbor:"13,keyasint,omitempty"`
 	// Distant has large nodes that are far from the target of a FindNode, but have a derived position near it. A
 	// node behind NAT has no address, and is followed by its relay.
 	Distant Contacts `cbor:"12,keyasint,omitempty"`
