@@ -1,9 +1,12 @@
 package lumen
 
 import (
+	"cmp"
 	"log/slog"
 	"net/http"
 
+	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/diskcache"
 	"github.com/lumen-archive/lumen/internal/gateway"
 )
 
@@ -19,9 +22,27 @@ type GatewayOptions struct {
 	MaxClientRequests int
 	// Denylist, if set, is refused with status 451, as takedowns are.
 	Denylist *Denylist
+	// DiskCache, if set, keeps what the gateway fetches, also across restarts.
+	DiskCache *DiskCache
 	// Logger receives failures and, at the debug level, every request. Nil discards them.
 	Logger *slog.Logger
 }
+
+// DiskCache is a directory of fetched blocks, which are verified again at every read.
+type DiskCache struct{ cache *diskcache.Cache }
+
+// OpenDiskCache locks directory, which it creates if necessary, and keeps at most limit bytes there. limit is at least
+// 16 MiB. logger receives the failures of the disk, and may be nil.
+func OpenDiskCache(directory string, limit int64, logger *slog.Logger) (*DiskCache, error) {
+	cache, err := diskcache.Open(disk.OS, directory, limit, cmp.Or(logger, slog.New(slog.DiscardHandler)))
+	if err != nil {
+		return nil, err
+	}
+	return &DiskCache{cache: cache}, nil
+}
+
+// Close unlocks the directory. A gateway that uses the cache goes on without it.
+func (c *DiskCache) Close() error { return c.cache.Close() }
 
 // NewGateway returns the handler of `lumen gateway`, which serves verified files at /lumen/CID/PATH.
 // It is valid until the client closes.
@@ -32,6 +53,9 @@ func (c *Client) NewGateway(options GatewayOptions) http.Handler {
 	}
 	if options.Denylist != nil {
 		c.newModerationClient().ApplyGatewayDenylist(&config, options.Denylist)
+	}
+	if options.DiskCache != nil {
+		config.Resolver = config.Resolver.WithDiskCache(options.DiskCache.cache)
 	}
 	return gateway.New(config)
 }

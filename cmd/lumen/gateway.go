@@ -11,6 +11,7 @@ import (
 	"github.com/coreos/go-systemd/v22/daemon"
 
 	"github.com/lumen-archive/lumen"
+	"github.com/lumen-archive/lumen/internal/diskcache"
 	"github.com/lumen-archive/lumen/internal/gateway"
 )
 
@@ -22,6 +23,8 @@ type gatewayCommand struct {
 	MaxRequests       *int          `placeholder:"COUNT" help:"Requests in progress; further ones get status 429 (default: as many as the memory and the bandwidth allow)."`
 	MaxClientRequests int           `default:"32" placeholder:"COUNT" help:"Requests in progress from one address other than loopback (default: ${default})."`
 	Memory            byteSize      `default:"512MiB" placeholder:"SIZE" help:"Memory for the cache and for all downloads' read-ahead (default: ${default})."`
+	CacheDirectory    string        `name:"cache-dir" type:"path" placeholder:"DIR" help:"Also cache content in this directory, across restarts."`
+	CacheSize         byteSize      `default:"10GiB" placeholder:"SIZE" help:"The most that --cache-dir holds (default: ${default})."`
 	denylistFlag
 	fetchFlags
 }
@@ -80,6 +83,9 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	if cmd.Memory < lumen.MinMemoryLimit || cmd.Memory > math.MaxInt/2 {
 		return newUsageError("--memory is %d bytes, expected %d to %d", int64(cmd.Memory), lumen.MinMemoryLimit, math.MaxInt/2)
 	}
+	if cmd.CacheSize < diskcache.MinLimit {
+		return newUsageError("--cache-size is %d bytes, expected at least %d", int64(cmd.CacheSize), diskcache.MinLimit)
+	}
 	limits := cmd.computeLimits()
 	cmd.memoryLimit = int(limits.clientMemory)
 	client, err := cmd.openClient(ctx, c)
@@ -92,6 +98,12 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	}
 	logger := c.newLogger(cmd.LogLevel)
 	options := lumen.GatewayOptions{Domain: cmd.Domain, MaxRequests: cmd.getMaxRequests(), MaxClientRequests: cmd.MaxClientRequests, Logger: logger}
+	if cmd.CacheDirectory != "" {
+		if options.DiskCache, err = lumen.OpenDiskCache(cmd.CacheDirectory, int64(cmd.CacheSize), logger); err != nil {
+			return err
+		}
+		defer options.DiskCache.Close()
+	}
 	closeDenylist, err := cmd.applyDenylist(client, logger, func(denylist *lumen.Denylist) { options.Denylist = denylist })
 	if err != nil {
 		return err

@@ -37,6 +37,7 @@ type fetchArguments struct {
 	Timeout              time.Duration
 	IsUnordered          bool
 	FollowingBytes       int64
+	NeedsHashes          bool
 	// IsResumed means that the call's body is the request's buffer.
 	IsResumed bool
 	// The caller asks for each kind of event.
@@ -48,7 +49,7 @@ func newFetchArguments(r download.Request) fetchArguments {
 	isAligned := offset%chunk.BlockSize == 0 && (end%chunk.BlockSize == 0 || end == r.Size)
 	return fetchArguments{
 		Key: r.Key, Size: r.Size, Offset: r.Offset, Length: r.Length, MaxWholeSize: r.MaxWholeSize, Stream: r.Stream, Timeout: r.Timeout,
-		IsUnordered: r.IsUnordered, FollowingBytes: r.FollowingBytes, IsResumed: r.IsResumed,
+		IsUnordered: r.IsUnordered, FollowingBytes: r.FollowingBytes, IsResumed: r.IsResumed, NeedsHashes: r.NeedsHashes,
 		SendsBlocks: r.OnBlock != nil && isAligned && len(r.Buffer) == end-offset, SendsSupply: r.OnLate != nil || r.OnMissing != nil,
 	}
 }
@@ -56,7 +57,7 @@ func newFetchArguments(r download.Request) fetchArguments {
 func (a fetchArguments) buildRequest() download.Request {
 	return download.Request{
 		Key: a.Key, Size: a.Size, Offset: a.Offset, Length: a.Length, MaxWholeSize: a.MaxWholeSize, Stream: a.Stream, Timeout: a.Timeout,
-		IsUnordered: a.IsUnordered, FollowingBytes: a.FollowingBytes,
+		IsUnordered: a.IsUnordered, FollowingBytes: a.FollowingBytes, NeedsHashes: a.NeedsHashes,
 	}
 }
 

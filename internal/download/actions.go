@@ -70,6 +70,9 @@ func (a deliverResult) perform(d *Downloader) {
 	if a.result.Err == nil && len(a.result.Data) == f.assembly.size {
 		d.config.OnChunk(f.request.Key, a.result.Data, f.isHot)
 	}
+	if a.result.Err == nil && f.request.NeedsHashes {
+		a.result.Trace.Hashes = f.assembly.hashes
+	}
 	d.recordTimeout(f, &a.result)
 	delete(d.callers, f)
 	waiting.release()

@@ -59,6 +59,8 @@ type Request struct {
 	// IsResumed says that Buffer[:Size] holds the output of an earlier attempt. Its blocks that match
 	// the chunk's block hashes are neither fetched nor passed to OnBlock. It needs a whole chunk of known size.
 	IsResumed bool
+	// NeedsHashes asks for Trace.Hashes.
+	NeedsHashes bool
 	// Salvaged, if set, can deliver unverified blocks of a damaged local replica, once. Those that match Key
 	// count as received.
 	Salvaged <-chan []Block
@@ -142,6 +144,8 @@ type Trace struct {
 
 	// ChunkSize is that of a successful fetch. Only the chunk's last block proves it.
 	ChunkSize int
+	// Hashes are the block hashes of a successful fetch with NeedsHashes, unless it has read a local replica. They must not be modified.
+	Hashes []byte `json:",omitempty"`
 	// RoundTripCount is the length of the chain of requests that led to FirstHolder.
 	RoundTripCount int
 	HolderCount    int // Peers that delivered data.

@@ -33,7 +33,7 @@ func (m *Memory) hasDownlinkCapacity() bool {
 // are cached or being fetched is taken to need no bandwidth.
 func (r *Resolver) WaitForDownlink(ctx context.Context, item Item, offset int64) error {
 	e, err := r.findExtent(ctx, item, offset)
-	if err != nil {
+	if _, isOnDisk := r.cutAtDiskFile(e); err != nil || isOnDisk {
 		return err
 	}
 	m := r.memory

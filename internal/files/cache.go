@@ -261,7 +261,6 @@ func (m *Memory) complete(s *segment, content segmentContent, err error) {
 	}
 	s.segmentContent = content
 	s.isLoaded = true
-	m.recordFetchLocked(len(content.data), content.fetchTime)
 	if s.Link.Size == download.UnknownSize {
 		s.Link.Size, s.Length = content.chunkSize, content.chunkSize
 		if content.manifest == nil && len(content.data) < content.chunkSize { // The segment has only the size.

@@ -22,8 +22,8 @@ type fetch struct {
 	blocks *chunk.BlockTracker
 	// awaited, if not nil, is unset while the fetch only reads ahead.
 	awaited *latch
-	// chunkSize, if not nil, receives download.Trace.ChunkSize.
-	chunkSize *int
+	// trace, if not nil, receives that of a success.
+	trace *download.Trace
 	supply
 }
 
@@ -58,8 +58,8 @@ func (r *Resolver) startFetch(ctx context.Context, f fetch) func() ([]byte, erro
 		switch {
 		case result.Err == nil:
 			r.memory.parityBudget.recordFetch(len(result.Data))
-			if f.chunkSize != nil {
-				*f.chunkSize = result.Trace.ChunkSize
+			if f.trace != nil {
+				*f.trace = result.Trace
 			}
 			return result.Data, nil
 		case ctx.Err() != nil:

@@ -39,6 +39,8 @@ type Memory struct {
 	latency atomic.Int64
 	// waitCount is the number of segments for which readers wait, less those whose chunks are missing.
 	waitCount atomic.Int32
+	// savingBytes are pinned until the disk cache has written them.
+	savingBytes atomic.Int64
 
 	mutex         sync.Mutex
 	cacheLimit    int

@@ -100,7 +100,9 @@ func (r *readRate) computeDemand(latency time.Duration, initialBytes, unprovenBy
 // getLatency returns the typical duration of a small fetch.
 func (m *Memory) getLatency() time.Duration { return time.Duration(m.latency.Load()) }
 
-func (m *Memory) recordFetchLocked(size int, fetchTime time.Duration) {
+func (m *Memory) recordFetch(size int, fetchTime time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.fetchedBytes.add(time.Now(), float64(size), fetchDecayTime)
 	if size > firstRangeSize {
 		return

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
+	"github.com/lumen-archive/lumen/internal/diskcache"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/takedown"
@@ -27,9 +28,11 @@ var ErrTooDeep = fmt.Errorf("%w: more than %d nested manifests", manifest.ErrInv
 // Resolver reads files and directories through a cache. It is safe for concurrent use and holds
 // nothing that needs closing.
 type Resolver struct {
-	fetcher    Fetcher
-	timeout    time.Duration
-	memory     *Memory
+	fetcher Fetcher
+	timeout time.Duration
+	memory  *Memory
+	// diskCache may be nil.
+	diskCache  *diskcache.Cache
 	traversals *traversalDetector
 	// prefetchStreamID serves the prefetches of trees in order, with one share of the downlink for all of them.
 	prefetchStreamID uint64
@@ -97,6 +100,7 @@ func (p pinnedRange) countVerifiedPrefix() int {
 
 // pinRange returns the longest prefix of e that one segment has. The caller must unpin that segment.
 func (r *Resolver) pinRange(ctx context.Context, e Extent, streamID uint64) pinnedRange {
+	e, _ = r.cutAtDiskFile(e)
 	s := r.pinSegment(ctx, e, streamID)
 	e.Length = min(e.Length, s.Offset+s.Length-e.Offset)
 	return pinnedRange{segment: s, Extent: e}
@@ -118,28 +122,39 @@ func (r *Resolver) pinSegment(ctx context.Context, e Extent, streamID uint64) *s
 		request.Buffer = s.buffer
 	}
 	f := fetch{Extent: s.Extent, request: request, blocks: s.blocks, awaited: s.awaited, supply: s.supply}
-	var provenSize int
+	f.request.NeedsHashes = r.diskCache != nil
 	if e.Link.Size == download.UnknownSize && !e.Link.CID.IsManifest && !r.fetchesWholeRoot {
-		f.request.MaxWholeSize, f.chunkSize = maxWholeRootSize, &provenSize
+		f.request.MaxWholeSize = maxWholeRootSize
 	}
-	// The fetch starts on this goroutine, because a stream's order is its priority.
-	wait := r.startFetch(fetchCtx, f)
-	go func() {
+	if stored, isOnDisk := r.findOnDisk(f.Extent); isOnDisk {
+		go r.loadFromDisk(fetchCtx, s, stored, f)
+	} else {
+		// The fetch starts on this goroutine, because a stream's order is its priority.
+		go r.startSegmentFetch(fetchCtx, s, f)()
+	}
+	return s
+}
+
+// startSegmentFetch returns a function that waits for f, and completes s.
+func (r *Resolver) startSegmentFetch(ctx context.Context, s *segment, f fetch) (finish func()) {
+	f.trace = new(download.Trace)
+	wait := r.startFetch(ctx, f)
+	return func() {
 		var content segmentContent
 		data, err := wait()
 		if err == nil {
-			content, err = decodeSegment(e.Link, data)
-			if provenSize > len(data) {
-				content = segmentContent{chunkSize: provenSize}
+			content, err = r.decodeSegment(f.Link, data)
+		}
+		if err == nil {
+			if f.request.MaxWholeSize > 0 && f.trace.ChunkSize > len(data) {
+				content = segmentContent{chunkSize: f.trace.ChunkSize}
 			}
 			content.fetchTime = time.Since(s.createdAt)
-			if content.manifest != nil {
-				r.prefetchBlocked(content.manifest)
-			}
+			r.memory.recordFetch(len(data), content.fetchTime)
+			r.saveToDisk(s, content, f.trace.Hashes, data)
 		}
 		r.memory.complete(s, content, err)
-	}()
-	return s
+	}
 }
 
 // touchPages takes the page faults of a cache that is still growing. They would otherwise stall the one
@@ -150,7 +165,7 @@ func touchPages(buffer []byte) {
 	}
 }
 
-func decodeSegment(link manifest.Link, data []byte) (segmentContent, error) {
+func (r *Resolver) decodeSegment(link manifest.Link, data []byte) (segmentContent, error) {
 	if !link.CID.IsManifest {
 		return segmentContent{data: data, chunkSize: max(link.Size, len(data))}, nil
 	}
@@ -158,6 +173,7 @@ func decodeSegment(link manifest.Link, data []byte) (segmentContent, error) {
 	if err != nil {
 		return segmentContent{}, fmt.Errorf("%s: %w", link.CID, err)
 	}
+	r.prefetchBlocked(m)
 	return segmentContent{manifest: m, chunkSize: len(data)}, nil
 }
 

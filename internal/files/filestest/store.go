@@ -106,7 +106,11 @@ func (s *Store) StartFetch(ctx context.Context, request download.Request) <-chan
 	go func() {
 		data, err := s.fetch(ctx, request)
 		whole, _ := s.Get(request.Key)
-		results <- download.Result{Data: data, Err: err, Trace: download.Trace{ChunkSize: len(whole)}}
+		trace := download.Trace{ChunkSize: len(whole)}
+		if request.NeedsHashes {
+			_, trace.Hashes = chunk.HashBlocks(whole)
+		}
+		results <- download.Result{Data: data, Err: err, Trace: trace}
 	}()
 	return results
 }
