@@ -133,7 +133,12 @@ func (l *locator) getSourceGoal(servingCount int) int {
 	usefulCount := int(min(1+l.demand.missingBytes/minStripedBytes, maxSourceCount))
 	isSufficient := l.demand.supply.level == supplySufficient
 	switch {
-	case isSufficient && (l.network.host.dialDelay > 0 || l.demand.followingBytes > longDownloadBytes):
+	case isSufficient && l.network.host.dialDelay > 0:
+		return 1
+	case isSufficient && l.demand.followingBytes > longDownloadBytes:
+		if supply := l.demand.supply; supply.isSourceBound && supply.directRate < supplyRatio*l.demand.downlinkRate {
+			return min(servingCount+1, stripedSourceCount, usefulCount)
+		}
 		return 1
 	case l.network.host.dialDelay > 0, l.isThrottled():
 		return min(2, usefulCount) // Each further dial would delay the others.

@@ -28,6 +28,8 @@ type demand struct {
 	supply           supply
 	clock            progressClock
 	hasVerifiedBlock bool
+	// downlinkRate is the estimate for all fetches, in bytes per second.
+	downlinkRate float64
 	// isCopy is set if the transfer makes a copy for other readers.
 	isCopy bool
 }

@@ -15,6 +15,8 @@ type locatorDriver struct {
 	locator
 	model             *model
 	absenceCheckCount int
+	// baseDemand has the supply and the followingBytes of every round.
+	baseDemand demand
 }
 
 func newLocatorDriver(t *testing.T, nodes ...*modelNode) *locatorDriver {
@@ -45,7 +47,8 @@ func (d *locatorDriver) runRounds(roundCount int) {
 	for range roundCount {
 		d.advance(m.now, demand{
 			statedSize: chunk.MaxSize, size: chunk.MaxSize, missingBytes: chunk.MaxSize, dueTime: time.Second,
-			clock: progressClock{timeout: DefaultTimeout},
+			clock: progressClock{timeout: DefaultTimeout}, supply: d.baseDemand.supply, downlinkRate: 1000 * megabit,
+			followingBytes: d.baseDemand.followingBytes,
 		})
 		m.now = m.now.Add(testRoundTrip)
 		holders := m.listContacts(func(n *modelNode) bool { return n.isHolder })
@@ -85,6 +88,17 @@ func TestLocatorRulesAChunkOutOnlyAfterTheAbsenceCheck(t *testing.T) {
 		d.runRounds(1)
 		if d.isNotFound != isAbsent {
 			t.Errorf("isNotFound is %t after an absence check with the result %t", d.isNotFound, isAbsent)
+		}
+	}
+}
+
+func TestChunkOfALongDownloadAddsSourcesOnlyWhileTheyAreTheBottleneck(t *testing.T) {
+	for isSourceBound, expected := range map[bool]int{false: 1, true: stripedSourceCount} {
+		d := newLocatorDriver(t, newHolders(8)...)
+		d.baseDemand = demand{followingBytes: 2 * longDownloadBytes, supply: supply{isSourceBound: isSourceBound}}
+		d.runRounds(8)
+		if count := d.countSources(d.canServe); count != expected {
+			t.Errorf("%d sources with isSourceBound %t, expected %d", count, isSourceBound, expected)
 		}
 	}
 }
