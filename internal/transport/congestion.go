@@ -43,8 +43,9 @@ type congestion struct {
 	trend  delayTrend
 	losses sessionLosses
 	// path paces the session while path.isMeasured. Otherwise it only watches for a bottleneck.
-	path     estimator
-	overflow overflowLimiter
+	path      estimator
+	overflow  overflowLimiter
+	transient transientLoss
 	// rateLimit is the peer's, and applies until rateLimitUntil.
 	rateLimit      float64
 	rateLimitUntil instant
@@ -291,6 +292,18 @@ func (s *session) recordDelivery(p *sentPacket, isAcked bool) {
 		c.reno.recordDelivery(e.now, p, isAcked)
 	}
 	s.recordUplinkDelivery(p, isAcked)
+	if p.number < c.transient.endNumber {
+		return
+	}
+	hadBottleneck := c.hasBottleneck()
+	s.recordPathDelivery(p, isAcked)
+	if !hadBottleneck && c.hasBottleneck() {
+		s.dismissBottleneck()
+	}
+}
+
+func (s *session) recordPathDelivery(p *sentPacket, isAcked bool) {
+	e, c := s.endpoint, &s.congestion
 	if isAcked {
 		c.overflow.addDelivery(e.now, p.count, p.getByteCount(), s.recovery.rtt.smoothed, e.uplink.capacity)
 	} else if p.size >= baseDatagramSize && !p.isMTUProbe && !e.uplink.isSlow() {

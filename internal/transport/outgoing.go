@@ -143,6 +143,7 @@ func (p *outgoingPart) appendFragment(buffer []byte, room int, packet *sentPacke
 	}
 	if f.isRepair {
 		o.session.endpoint.stats.RepairBytes += int64(size)
+		o.session.recovery.tailPingCount = tailPingCount
 	}
 	return buffer
 }
@@ -175,10 +176,6 @@ func (p *outgoingPart) acknowledge(sent span) {
 // requeue marks the unacknowledged bytes of sent for retransmission.
 func (p *outgoingPart) requeue(sent span) {
 	if p.isAcknowledged(sent) {
-		return
-	}
-	if p.isRepair() {
-		p.message.repair.endDeferral()
 		return
 	}
 	p.needsEnvelope = len(p.data) == 0

@@ -38,6 +38,8 @@ type recovery struct {
 	progressAt instant
 	// probeCount is the number of consecutive probe timeouts.
 	probeCount int
+	// tailPingCount PINGs are still to follow the latest repair rows.
+	tailPingCount int
 	// isProbeQueued is set while a probe waits for the scheduler.
 	isProbeQueued bool
 	// timeoutMargin is the endpoint's, as of the session's latest activity.
@@ -101,11 +103,20 @@ func (r *recovery) getProbeDeadline() instant {
 	return max(r.lastSentAt+timeout, r.progressAt+min(timeout, maxAckDelay+10*time.Millisecond)) + 2*r.packetSpacing + r.timeoutMargin
 }
 
+// getTailPingDeadline returns when to follow a flight that ends with repair rows by a PING. If a queue has dropped
+// the whole end of the flight, the PING's ACK shows that a round trip before that of a probe would.
+func (r *recovery) getTailPingDeadline() instant {
+	if r.tailPingCount == 0 || r.inFlight.length == 0 {
+		return never
+	}
+	return r.lastSentAt + max(r.rtt.minimum/4, minAckDelay)
+}
+
 func (r *recovery) getDeadline() instant {
 	if r.lossDeadline != 0 {
 		return r.lossDeadline
 	}
-	return min(r.getProbeDeadline(), r.getAckDeadline())
+	return min(r.getProbeDeadline(), r.getAckDeadline(), r.getTailPingDeadline())
 }
 
 func (r *recovery) checkAck(ranges rangeSet) error {
@@ -249,6 +260,10 @@ func (s *session) handleRecoveryTimer() {
 	case s.endpoint.now < r.getDeadline():
 	case r.lossDeadline != 0:
 		s.detectLosses()
+	case s.endpoint.now >= r.getTailPingDeadline():
+		r.tailPingCount--
+		r.lastSentAt = s.endpoint.now
+		s.needsPing = true
 	default:
 		s.sendProbes()
 	}
@@ -315,7 +330,7 @@ func (s *session) sendProbes() {
 
 func (p *sentPacket) hasUnacknowledgedFrames() bool {
 	for _, frame := range p.frames {
-		if frame.part == nil || !frame.part.isRepair() && !frame.part.isAcknowledged(frame.span) {
+		if frame.part == nil || !frame.part.isAcknowledged(frame.span) {
 			return true
 		}
 	}

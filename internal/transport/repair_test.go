@@ -3,6 +3,8 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -151,4 +153,40 @@ func TestRepairRowsFollowTheMeasuredLoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The reader's queue overflows while the end of a response arrives, so its rows are lost too.
+func TestResponseRecoversFromAnOverflowInOneFurtherRound(t *testing.T) {
+	const size, rowCount = 256 << 10, 12
+	for _, firstLost := range []int{20, 100, 170} {
+		t.Run(fmt.Sprint("firstLost=", firstLost), func(t *testing.T) {
+			runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+				reader, holder := n.addNode(newLink(1000, 0)), n.addNode(newLink(100, 0), withRepairRows(rowCount))
+				holder.SetNominalRate(100e6 / 8)
+				reader.mustCall(t, holder.peer, newGet(16<<10))
+				time.Sleep(time.Second)
+				index, overflowEnd := -1, time.Now().Add(testRTT/2+35*time.Millisecond)
+				holder.host.SetDropHook(func(netip.AddrPort, []byte) bool {
+					index++
+					return index >= firstLost && time.Now().Before(overflowEnd) || index%33 == 32
+				})
+				result := reader.mustCall(t, holder.peer, newRepairedGet(size))
+				if roundTrips := float64(result.elapsed) / float64(testRTT); roundTrips > 2.8 {
+					t.Errorf("the call took %.2f round trips, expected at most 2.8", roundTrips)
+				}
+			})
+		})
+	}
+}
+
+func TestFastPeersLastingBottleneckIsStillFound(t *testing.T) {
+	runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+		reader, holder := n.addNode(newLink(10, 0)), n.addNode(newLink(100, 0), withRepairRows(4))
+		holder.SetNominalRate(100e6 / 8)
+		d := startDownload(t, reader, holder.peer, 4)
+		time.Sleep(20 * time.Second)
+		if sendRatio := float64(holder.GetStats().SentBytes) / float64(d.getReceivedBytes()); sendRatio > 1.3 {
+			t.Errorf("the send ratio is %.2f, expected at most 1.3", sendRatio)
+		}
+	})
 }
