@@ -40,7 +40,8 @@ type ClientOptions struct {
 	// everything once then takes much memory only on a long, fast path.
 	CacheLimit int
 	// PeerDirectory, if set, is where the client remembers peers, so that a later one can join
-	// although every bootstrap peer is gone. Clients and networks can share it.
+	// although every bootstrap peer is gone, and the capacity of its downlink, so that a later one starts
+	// faster. Clients and networks can share it.
 	PeerDirectory string
 	// Logger receives diagnostics. Nil discards them.
 	Logger *slog.Logger

@@ -171,6 +171,7 @@ func (d *downlink) isHeldByCap() bool {
 func (d *downlink) resume(now time.Time, current arrivals, roundTrip time.Duration) {
 	if d.capacity == 0 {
 		d.capacity = initialWindow / (roundTrip + sourceQueueDelay).Seconds()
+		d.capacity = min(d.capacity, cmp.Or(d.rampUp.rememberedRate, d.capacity))
 	}
 	d.interval = newInterval(now, current)
 	d.burst = burstMeter{current, current}
@@ -258,7 +259,7 @@ func (d *downlink) getUnprovenLimit() float64 {
 	if min(d.lastSample.delay, d.otherSample.delay) > maxQueueDelay {
 		return max(d.getFirstWindow(), maxGain*max(slices.Max(d.provenRates[:]), sustainedRate)*d.getLatency())
 	}
-	return d.getRiskedBytes(d.hasOverflowed) + maxPacingGain*sustainedRate*d.getLatency()
+	return d.getRiskedBytes(d.hasOverflowed, d.rampUp.rememberedRate > 0) + maxPacingGain*sustainedRate*d.getLatency()
 }
 
 // isOvercommitted reports whether far more is outstanding than the link can carry, as after a fall of

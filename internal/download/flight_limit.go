@@ -10,6 +10,8 @@ const (
 	// It grows by slowFlightGain times the bytes received. Until an overflow it grows by fastFlightGain times them, up to
 	// maxFlightShare of the demand beyond reservedDemand: what a send ratio of 1.5 can lose once.
 	slowFlightGain, fastFlightGain, maxFlightShare = 0.2, 4, 0.3
+	// With a remembered capacity it starts at rememberedFlightShare of that demand, which a slower link may drop.
+	rememberedFlightShare = 0.2
 )
 
 // flightLimit bounds the outstanding bytes, which a policer drops when its burst ends.
@@ -56,10 +58,14 @@ func (l *flightLimit) getFirstWindow() float64 {
 }
 
 // getRiskedBytes returns how many bytes may be outstanding beyond those of the sustained rate.
-func (l *flightLimit) getRiskedBytes(hasOverflowed bool) float64 {
+func (l *flightLimit) getRiskedBytes(hasOverflowed, isRemembered bool) float64 {
 	slowLimit := l.getFirstWindow() + slowFlightGain*l.receivedBytes
 	if hasOverflowed {
 		return slowLimit
 	}
-	return max(slowLimit, min(l.getFirstWindow()+fastFlightGain*l.receivedBytes, maxFlightShare*(l.getTotalDemand()-reservedDemand)))
+	firstWindow, largeDemand := l.getFirstWindow(), l.getTotalDemand()-reservedDemand
+	if isRemembered {
+		firstWindow = max(firstWindow, rememberedFlightShare*largeDemand)
+	}
+	return max(slowLimit, min(firstWindow+fastFlightGain*l.receivedBytes, maxFlightShare*largeDemand))
 }

@@ -45,6 +45,8 @@ type rampUp struct {
 	peakRate, trainRate float64
 	// sourceRate is the highest reported rate among the sources that have delivered a train.
 	sourceRate float64
+	// rememberedRate is the capacity according to an earlier process, or 0. It may be that of another link.
+	rememberedRate float64
 	// isOver is set from the first sign of a full link on.
 	isOver bool
 }
@@ -70,6 +72,8 @@ func (r *rampUp) predictCapacity(firstRate float64, isLate bool) float64 {
 	switch {
 	case r.isOver || r.isLinkMeasured():
 		return 0
+	case r.rememberedRate > 0 && r.peakRate < r.rememberedRate/dispersedRatio:
+		return r.rememberedRate
 	case r.sourceRate == 0:
 		return firstRate
 	case isLate:

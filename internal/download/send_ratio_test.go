@@ -20,12 +20,17 @@ type sendCase struct {
 	size             int
 	// burstSize, if not 0, replaces the burst of a policer, in bytes.
 	burstSize int
+	// isStale makes the reader remember a link of 1,000 Mbit/s.
+	isStale bool
 }
 
 func (c sendCase) String() string {
 	name := fmt.Sprintf("%dk,queue=%v,rtt=%v,loss=%g,%dkB", c.kilobits, c.queue, c.roundTrip, c.loss, c.size/1000)
 	if c.burstSize > 0 {
 		name += fmt.Sprintf(",burst=%dkB", c.burstSize/1000)
+	}
+	if c.isStale {
+		name += ",stale"
 	}
 	return name
 }
@@ -40,9 +45,10 @@ func (c sendCase) buildLink() netem.Link {
 }
 
 var regressionCases = []sendCase{
-	{2000, -40 * time.Millisecond, 600 * time.Millisecond, 0, 8e6, 0},
-	{2000, 12 * time.Millisecond, 2 * time.Second, 0, 8e6, 0},
-	{8000, -40 * time.Millisecond, 2 * time.Second, 0, 20e6, 0},
+	{kilobits: 2000, queue: -40 * time.Millisecond, roundTrip: 600 * time.Millisecond, size: 8e6},
+	{kilobits: 2000, queue: 12 * time.Millisecond, roundTrip: 2 * time.Second, size: 8e6},
+	{kilobits: 8000, queue: -40 * time.Millisecond, roundTrip: 2 * time.Second, size: 20e6},
+	{kilobits: 8000, queue: 200 * time.Millisecond, roundTrip: 60 * time.Millisecond, size: 20e6, isStale: true},
 }
 
 func listSweepCases() (cases []sendCase) {
@@ -55,7 +61,12 @@ func listSweepCases() (cases []sendCase) {
 		for _, queue := range []time.Duration{-40 * time.Millisecond, max(10*time.Millisecond, twoPackets), 200 * time.Millisecond, time.Second} {
 			for _, roundTrip := range []time.Duration{60 * time.Millisecond, 600 * time.Millisecond, 2 * time.Second} {
 				for _, size := range sizes {
-					cases = append(cases, sendCase{kilobits, queue, roundTrip, 0, size, 0}, sendCase{kilobits, queue, roundTrip, 0.05, size, 0})
+					c := sendCase{kilobits: kilobits, queue: queue, roundTrip: roundTrip, size: size}
+					lossy, stale := c, c
+					lossy.loss = 0.05
+					stale.loss = 0.03
+					stale.isStale = true
+					cases = append(cases, c, lossy, stale)
 				}
 			}
 		}
@@ -64,7 +75,7 @@ func listSweepCases() (cases []sendCase) {
 	for _, kilobits := range []int64{2000, 8000, 30000} {
 		for _, roundTrip := range []time.Duration{60 * time.Millisecond, 600 * time.Millisecond} {
 			for _, sizes := range [][2]int{{2e6, 1e6}, {5e6, 1e6}, {5e6, 2.5e6}, {20e6, 1e6}, {20e6, 3e6}} {
-				cases = append(cases, sendCase{kilobits, -time.Millisecond, roundTrip, 0.03, sizes[0], sizes[1]})
+				cases = append(cases, sendCase{kilobits: kilobits, queue: -time.Millisecond, roundTrip: roundTrip, loss: 0.03, size: sizes[0], burstSize: sizes[1]})
 			}
 		}
 	}
@@ -103,7 +114,12 @@ func (c sendCase) run(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 8, nil)
 	chunks := saveFile(cluster, c.size)
 	before := countTraffic(cluster.Nodes)
-	reader := cluster.CreateMember(nodetest.Options{Link: c.buildLink()})
+	options := nodetest.Options{Link: c.buildLink()}
+	if c.isStale {
+		options.Config.PeerDirectory = t.TempDir()
+		writeRememberedCapacity(t, cluster, options.Config.PeerDirectory, `{"bytes_per_second": 118000000}`)
+	}
+	reader := cluster.CreateMember(options)
 	offeredBytes := countOfferedBytes(cluster, reader)
 	cluster.Start(reader)
 	elapsed := fetchFile(t, reader, chunks).Seconds()

@@ -41,6 +41,7 @@ func (n *Node) createDownloader() {
 		OnChunk:  n.cacheChunk, ConfirmAbsence: n.confirmAbsence,
 		ListRecordedReplicas: func(key chunk.Key) wire.Contacts { return n.server.ListReplicas(key) },
 	})
+	n.rememberDownlink()
 }
 
 // StartFetch begins a fetch, and returns the channel that receives its one Result.
