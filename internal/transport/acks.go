@@ -12,6 +12,9 @@ const (
 	maxPacketsPerAck = 64
 	minAckDelay      = 5 * time.Millisecond
 	maxAckDelay      = 25 * time.Millisecond
+	// responseAckDelay is how long the ACK of a request waits to share a datagram with the response. The peer's
+	// probe timeout has a margin of 10 ms.
+	responseAckDelay = 3 * time.Millisecond
 	// ackRepeatCount is the number of ACKs that report each packet. It takes the place of QUIC's
 	// acknowledgement of ACKs, which needs a PING per round trip from a pure receiver. A longer
 	// burst of lost ACKs makes the sender retransmit packets that arrived.
@@ -33,6 +36,8 @@ type ackState struct {
 	pendingCount int
 	deadline     instant
 	hasNewGap    bool
+	// hasNewRequest is set from the arrival of a request without a body to the addPackets of its packet.
+	hasNewRequest bool
 	// hasPing is set while a PING is unacknowledged.
 	hasPing bool
 	// sendTwice duplicates the next packet, if it is small: its loss would cost a probe timeout.
@@ -102,9 +107,13 @@ func (a *ackState) addPackets(numbers span, now instant, isAckEliciting, ackNow 
 	}
 	*lowest = min(*lowest, int32(number))
 	a.pendingCount += numbers.end - numbers.start
-	if ackNow || a.hasNewGap || a.pendingCount >= packetsPerAck {
+	switch {
+	case a.hasNewGap || a.pendingCount >= packetsPerAck || ackNow && !a.hasNewRequest:
 		a.deadline = now
+	case ackNow:
+		a.deadline = min(a.deadline, now+responseAckDelay)
 	}
+	a.hasNewRequest = false
 	// No later ACK would repeat the news of a loss near the end of a flight.
 	a.sendTwice = a.sendTwice || ackNow && a.hasNewGap
 }

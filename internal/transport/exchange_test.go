@@ -234,3 +234,21 @@ func TestExchangeLimitAnswersBusy(t *testing.T) {
 		}
 	})
 }
+
+func TestAckOfARequestSharesADatagramWithAPromptResponse(t *testing.T) {
+	for delay, expectedCount := range map[time.Duration]int64{time.Millisecond: 1, time.Second / 2: 2} {
+		runEmulated(t, 1, func(t *testing.T, n testNetwork) {
+			caller := n.addNode(newLink(50, 0))
+			holder := n.addNode(newLink(50, 0), func(c *Config) {
+				c.Handler = func(r *Request) { time.AfterFunc(delay, func() { handleTestRequest(r) }) }
+			})
+			caller.mustCall(t, holder.peer, newGet(100))
+			time.Sleep(time.Second)
+			previousCount := holder.GetStats().SentPackets
+			caller.mustCall(t, holder.peer, newGet(100))
+			if count := holder.GetStats().SentPackets - previousCount; count != expectedCount || caller.GetStats().RetransmittedBytes > 0 {
+				t.Errorf("a response after %v took %d packets, expected %d and no retransmitted request", delay, count, expectedCount)
+			}
+		})
+	}
+}

@@ -259,6 +259,7 @@ func (r *Request) dispatch() error {
 	} else if r.BodySize > 0 {
 		m.setBody(make([]byte, r.BodySize))
 	}
+	s.acks.hasNewRequest = r.BodySize == 0 && s.accept == nil
 	r.isObserved = config.Observer != nil
 	s.endpoint.queueCallback(func() {
 		if config.Observer != nil {
