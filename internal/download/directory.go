@@ -23,7 +23,9 @@ type directory interface {
 	ChoosePathCache(target identity.NodeID, random *rand.Rand) (_ wire.Contact, isFound bool)
 	estimateRoundTrip(id identity.NodeID) time.Duration
 	// sortReferrers orders the candidates of a search that is not exact yet, best first.
-	sortReferrers(window []wire.Contact, size int)
+	sortReferrers(window []wire.Contact, isPartOfFile bool)
+	// isNewReader reports whether the node has neither contacted a peer nor remembered a near one.
+	isNewReader() bool
 	// coversKey reports whether the routing table has all nodes near key.
 	coversKey(key chunk.Key) bool
 	// predictHolders returns the likely holders of a chunk, given the nodes closest to its key.
@@ -47,11 +49,15 @@ func (t tableDirectory) estimateRoundTrip(id identity.NodeID) time.Duration {
 	return t.table.EstimateRoundTrip(id)
 }
 
+func (t tableDirectory) isNewReader() bool {
+	return len(t.NearPeers) == 0 && t.table.CountEntries() == 0
+}
+
 func (t tableDirectory) coversKey(key chunk.Key) bool { return t.table.Covers(identity.NodeID(key)) }
 
-func (t tableDirectory) sortReferrers(window []wire.Contact, size int) {
-	// Only a wide table can predict the holders of a large chunk.
-	if t.version < 3 && size < placement.MinLargeChunkSize {
+func (t tableDirectory) sortReferrers(window []wire.Contact, isPartOfFile bool) {
+	// Only a wide table can predict the holders of a file's chunks.
+	if t.version < 3 && !isPartOfFile {
 		return
 	}
 	// Any wide table knows the closest nodes, so the nearest in time beats the nearest in ID.

@@ -148,7 +148,8 @@ func (*model) RestartSearch(search *lookup.Search)                 { search.Rest
 func (*model) AddNewPeers(*lookup.Search) []wire.Contact           { return nil }
 func (*model) IsRecentlyUnresponsive(wire.Contact, time.Time) bool { return false }
 func (*model) estimateRoundTrip(identity.NodeID) time.Duration     { return testRoundTrip }
-func (*model) sortReferrers([]wire.Contact, int)                   {}
+func (*model) isNewReader() bool                                   { return false }
+func (*model) sortReferrers([]wire.Contact, bool)                  {}
 func (*model) coversKey(chunk.Key) bool                            { return false }
 
 func (*model) predictHolders(_ chunk.Key, _ int, closest []wire.Contact) []wire.Contact {

@@ -32,6 +32,8 @@ type demand struct {
 	downlinkRate float64
 	// isCopy is set if the transfer makes a copy for other readers.
 	isCopy bool
+	// isManifest is Request.IsManifest.
+	isManifest bool
 }
 
 // locatorClient is the transfer for which a locator finds sources.

@@ -68,7 +68,7 @@ func (e Extent) SplitBlocks() iter.Seq[Extent] {
 }
 
 func (e Extent) BuildRequest() download.Request {
-	request := download.Request{Key: e.Link.CID.Key, Size: e.Link.Size}
+	request := download.Request{Key: e.Link.CID.Key, Size: e.Link.Size, IsManifest: e.Link.CID.IsManifest}
 	if !e.IsWhole() {
 		request.Offset = e.Offset
 		request.Length = e.Length
