@@ -60,19 +60,20 @@ func TestFetchToleratesShortSchedulingDelays(t *testing.T) {
 	})
 }
 
-func TestFetchToleratesLongSchedulingDelays(t *testing.T) {
-	for _, test := range []struct {
-		name, bugID                    string
-		holderInterval, readerInterval time.Duration
-	}{
-		{name: "reader receives blocks", bugID: "K19", readerInterval: 4 * time.Second},
-		{name: "holders send blocks", bugID: "K20", holderInterval: 12 * time.Second},
-		{name: "reader finds a holder", bugID: "K22", readerInterval: 6 * time.Second},
-	} {
-		t.Run(test.name, func(t *testing.T) {
+func TestFetchToleratesLongSchedulingDelaysOfTheReader(t *testing.T) {
+	for _, readerInterval := range []time.Duration{4 * time.Second, 6 * time.Second} {
+		t.Run(readerInterval.String(), func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
-				knownbug.ExpectFailure(t, test.bugID, fetchDuringStarvation(t, test.holderInterval, test.readerInterval))
+				if err := fetchDuringStarvation(t, 0, readerInterval); err != nil {
+					t.Error(err)
+				}
 			})
 		})
 	}
+}
+
+func TestFetchToleratesLongSchedulingDelaysOfTheHolders(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "K20", fetchDuringStarvation(t, 12*time.Second, 0))
+	})
 }

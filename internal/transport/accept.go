@@ -78,7 +78,7 @@ func (e *Endpoint) receiveInitiation(datagram []byte, source netip.AddrPort) {
 func (s *session) queueResponse(header handshakeHeader) {
 	s.accept.header, s.accept.isResponsePending = header, true
 	s.accept.allowance += amplificationFactor * baseDatagramSize
-	s.accept.expiresAt = min(s.endpoint.now+ackTimeout, s.createdAt+maxHandshakeTime)
+	s.accept.expiresAt = min(s.endpoint.now+max(ackTimeout, s.recovery.minAckTimeout), s.createdAt+maxHandshakeTime)
 	s.needsPing = true
 	s.schedule()
 }

@@ -209,6 +209,7 @@ func (e *Endpoint) startDials() {
 // buildParameters calls Config.Hello, so mutex must not be held.
 func (e *Endpoint) buildParameters(id sessionID) ([]byte, error) {
 	p := parameters{id: id, types: e.config.Types, hasAES: hasAESHardware, resetToken: e.computeResetToken(id)}
+	p.isStarved = e.GetTimeoutMargin() > ackTimeout/2
 	if e.config.Hello != nil {
 		p.hello = e.config.Hello()
 	}
@@ -259,15 +260,20 @@ func (s *session) sendInitiation() {
 	s.resetDialTimer()
 }
 
+func (s *session) getDialLimit() time.Duration {
+	e := s.endpoint
+	return min(e.dialer.getDialLimit(e.now, s.key)+2*e.lateness.getStarvationTime(e.now), maxHandshakeTime)
+}
+
 func (s *session) resetDialTimer() {
 	e, d := s.endpoint, s.dial
-	d.deadline = min(e.now+d.timeout+e.getTimeoutMargin(), d.attemptTimes[0]+e.dialer.getDialLimit(e.now, s.key))
+	d.deadline = min(e.now+d.timeout+e.getTimeoutMargin(), d.attemptTimes[0]+s.getDialLimit())
 	s.touch()
 }
 
 func (s *session) handleDialTimer() {
 	e, d := s.endpoint, s.dial
-	limit := e.dialer.getDialLimit(e.now, s.key)
+	limit := s.getDialLimit()
 	if !d.hasTimedOut {
 		d.hasTimedOut = true
 		d.isLinkUp = e.stats.ReceivedAt > d.attemptTimes[0]
@@ -402,6 +408,9 @@ func (s *session) establish(peer parameters, value any, sending, arriving *noise
 	s.sealer, s.opener = newPacketCipher(sending.UnsafeKey(), useAES), newPacketCipher(arriving.UnsafeKey(), useAES)
 	s.peerID, s.peerTypes, s.peerToken, s.value = peer.id, peer.types, peer.resetToken, value
 	s.peerDecodesRepair = peer.decodesRepair
+	if peer.isStarved {
+		s.recovery.minAckTimeout = maxHandshakeTime
+	}
 	s.lastReceivedAt = s.endpoint.now
 	s.endpoint.stats.Handshakes++
 	if s.accept == nil {

@@ -16,6 +16,8 @@ const (
 	// latenessPerDial divides the lateness into the spacing of dials, each of which costs both sides
 	// as much CPU as dozens of packets.
 	latenessPerDial = 16
+	// maxStarvationTime is about the longest delay with which a handshake can still succeed.
+	maxStarvationTime = maxHandshakeTime / 2
 )
 
 // latenessMeter averages how long packets and timers wait for this process. Each sample is weighted
@@ -23,6 +25,29 @@ const (
 type latenessMeter struct {
 	average   float64 // nanoseconds
 	updatedAt instant
+	// stalledAt is the last sample above maxLateness. starvationTime is its value, if it followed another stall at once.
+	stalledAt      instant
+	starvationTime time.Duration
+}
+
+// recordStall tells a process that runs only every few seconds from one that has been paused.
+func (m *latenessMeter) recordStall(now instant, lateness time.Duration) {
+	// The samples of one stall follow each other closely.
+	if gap := now - m.stalledAt; gap > maxLateness {
+		m.starvationTime = 0
+		if gap < lateness*3/2 {
+			m.starvationTime = min(lateness, maxStarvationTime)
+		}
+	}
+	m.stalledAt = now
+}
+
+// getStarvationTime returns the delay of a starved process, and 0 otherwise.
+func (m *latenessMeter) getStarvationTime(now instant) time.Duration {
+	if now-m.stalledAt > 2*m.starvationTime {
+		return 0
+	}
+	return m.starvationTime
 }
 
 func computeDecay(elapsed time.Duration) float64 {
@@ -32,6 +57,9 @@ func computeDecay(elapsed time.Duration) float64 {
 func (m *latenessMeter) addSample(now instant, lateness time.Duration) {
 	if lateness < minLateness/2 {
 		return
+	}
+	if lateness > maxLateness {
+		m.recordStall(now, lateness)
 	}
 	elapsed := now - m.updatedAt
 	weight := 1 - computeDecay(min(elapsed, lateness, maxLatenessWeight))
@@ -66,4 +94,6 @@ func (e *Endpoint) GetTimeoutMargin() time.Duration {
 }
 
 // getTimeoutMargin covers the spread of the lateness, and that of a peer on the same host.
-func (e *Endpoint) getTimeoutMargin() time.Duration { return 4 * e.lateness.getLateness(e.now) }
+func (e *Endpoint) getTimeoutMargin() time.Duration {
+	return max(4*e.lateness.getLateness(e.now), e.lateness.getStarvationTime(e.now))
+}

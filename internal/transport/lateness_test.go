@@ -54,3 +54,19 @@ func TestLateProcessProlongsItsTimeouts(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyRepeatedStallsAreStarvation(t *testing.T) {
+	const stall = 6 * time.Second
+	var meter latenessMeter
+	now := time.Hour
+	for index, test := range []struct{ gap, expected time.Duration }{{0, 0}, {time.Millisecond, 0}, {time.Minute, 0}, {stall, stall}} {
+		now += test.gap
+		meter.addSample(now, stall)
+		if starvationTime := meter.getStarvationTime(now); starvationTime != test.expected {
+			t.Errorf("sample %d: starvation of %v, expected %v", index, starvationTime, test.expected)
+		}
+	}
+	if starvationTime := meter.getStarvationTime(now + 3*stall); starvationTime != 0 {
+		t.Errorf("starvation of %v after the stalls have ended, expected 0", starvationTime)
+	}
+}

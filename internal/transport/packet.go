@@ -75,14 +75,17 @@ type parameters struct {
 	hasAES bool
 	// decodesRepair is only parsed: this build always sends it.
 	decodesRepair bool
-	resetToken    resetToken
-	hello         []byte
+	// isStarved says that the sender is so short of CPU that its acknowledgements can take longer than ackTimeout.
+	isStarved  bool
+	resetToken resetToken
+	hello      []byte
 }
 
 // The bits of the flags in parameters.
 const (
-	aesFlag    = 1 << 0
-	repairFlag = 1 << 1
+	aesFlag     = 1 << 0
+	repairFlag  = 1 << 1
+	starvedFlag = 1 << 2
 )
 
 const parametersFixedSize = 4 + 8 + 1 + len(resetToken{}) + 2
@@ -93,6 +96,9 @@ func (p parameters) appendTo(buffer []byte) []byte {
 	flags := byte(repairFlag)
 	if p.hasAES {
 		flags |= aesFlag
+	}
+	if p.isStarved {
+		flags |= starvedFlag
 	}
 	buffer = append(append(buffer, flags), p.resetToken[:]...)
 	return append(binary.BigEndian.AppendUint16(buffer, uint16(len(p.hello))), p.hello...)
@@ -106,6 +112,7 @@ func parseParameters(payload []byte) (p parameters, rest []byte, ok bool) {
 	p.types = TypeSet(binary.BigEndian.Uint64(payload[4:]))
 	p.hasAES = payload[12]&aesFlag != 0
 	p.decodesRepair = payload[12]&repairFlag != 0
+	p.isStarved = payload[12]&starvedFlag != 0
 	p.resetToken = resetToken(payload[13:])
 	helloSize, rest := int(binary.BigEndian.Uint16(payload[parametersFixedSize-2:])), payload[parametersFixedSize:]
 	if p.id > maxNumber || helloSize > min(len(rest), MaxHelloSize) {

@@ -27,6 +27,8 @@ type recovery struct {
 	rtt           rttEstimator
 	// handshakeTime bounds the RTT of an inbound session until that is measured.
 	handshakeTime time.Duration
+	// minAckTimeout is set for a peer that is starved of CPU.
+	minAckTimeout time.Duration
 
 	packetThreshold int
 	reorderWindow   time.Duration
@@ -86,7 +88,7 @@ func (r *recovery) getAckDeadline() instant {
 	if r.rtt.minimum == 0 {
 		timeout = 2 * r.handshakeTime
 	}
-	return r.progressAt + max(ackTimeout, timeout) + r.timeoutMargin
+	return r.progressAt + max(ackTimeout, r.minAckTimeout, timeout) + r.timeoutMargin
 }
 
 func (r *recovery) getProbeDeadline() instant {
