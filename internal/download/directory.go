@@ -24,8 +24,6 @@ type directory interface {
 	estimateRoundTrip(id identity.NodeID) time.Duration
 	// sortReferrers orders the candidates of a search that is not exact yet, best first.
 	sortReferrers(window []wire.Contact, isPartOfFile bool)
-	// isNewReader reports whether the node has neither contacted a peer nor remembered a near one.
-	isNewReader() bool
 	// coversKey reports whether the routing table has all nodes near key.
 	coversKey(key chunk.Key) bool
 	// predictHolders returns the likely holders of a chunk, given the nodes closest to its key.
@@ -47,10 +45,6 @@ func (t tableDirectory) findClosest(key chunk.Key, count int) []wire.Contact {
 
 func (t tableDirectory) estimateRoundTrip(id identity.NodeID) time.Duration {
 	return t.table.EstimateRoundTrip(id)
-}
-
-func (t tableDirectory) isNewReader() bool {
-	return len(t.NearPeers) == 0 && t.table.CountEntries() == 0
 }
 
 func (t tableDirectory) coversKey(key chunk.Key) bool { return t.table.Covers(identity.NodeID(key)) }

@@ -25,9 +25,6 @@ const (
 	longDownloadBytes = 64 * chunk.MaxSize
 	// Any wide table names the holders of a large chunk, so a second request only guards against a loss.
 	wideReferrerCount = 2
-	// A new reader asks firstReferrerCount bootstrap peers for a manifest, since it does not know which are near. The
-	// handshakes would be a large part of a single chunk's download.
-	firstReferrerCount = 6
 	// After freeLookupCount requests that have found no new provider, each further one waits lookupDelayStep
 	// longer than the last, up to maxLookupDelay.
 	freeLookupCount                 = 4
@@ -150,8 +147,6 @@ func (l *locator) getSourceGoal(servingCount int) int {
 	case l.demand.size == UnknownSize && !l.isHot && l.search.IsExact():
 		// A whole download waits for this chunk, so all replicas but the one behind NAT are asked.
 		return placement.ReplicaCount - 1
-	case l.demand.isManifest && l.answeredRound == 0 && l.unansweredCount == 0 && l.network.directory.isNewReader():
-		return firstReferrerCount
 	case servingCount == 0 && (!l.isHot || !l.hasNearCache()):
 		return max(min(stripedSourceCount, usefulCount), lookup.Parallelism)
 	case isSufficient:

@@ -148,7 +148,6 @@ func (*model) RestartSearch(search *lookup.Search)                 { search.Rest
 func (*model) AddNewPeers(*lookup.Search) []wire.Contact           { return nil }
 func (*model) IsRecentlyUnresponsive(wire.Contact, time.Time) bool { return false }
 func (*model) estimateRoundTrip(identity.NodeID) time.Duration     { return testRoundTrip }
-func (*model) isNewReader() bool                                   { return false }
 func (*model) sortReferrers([]wire.Contact, bool)                  {}
 func (*model) coversKey(chunk.Key) bool                            { return false }
 

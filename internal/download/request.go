@@ -44,7 +44,7 @@ type Request struct {
 	// MaxWholeSize, if positive, limits a fetch of UnknownSize: of a larger chunk it gets only the last block,
 	// which proves Trace.ChunkSize. It is a multiple of chunk.BlockSize.
 	MaxWholeSize int
-	// IsManifest says that further chunks wait for this one, which makes a few more requests worth their cost.
+	// IsManifest says that further chunks wait for this one, so that every protocol version asks a wide table for it.
 	IsManifest bool
 	// Buffer is optional scratch memory, used if its capacity is at least Size. It is not
 	// touched after the Result is delivered.
