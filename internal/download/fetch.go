@@ -136,7 +136,7 @@ func (f *fetch) advance(now time.Time) {
 	f.locator.advance(now, demand{
 		statedSize: f.request.Size, size: f.getSize(), missingBytes: f.getMissingBytes(), followingBytes: f.request.FollowingBytes,
 		dueTime: f.getDueTime(), supply: f.supply, clock: f.clock, hasVerifiedBlock: !f.reportedBlocks.isEmpty(), isCopy: f.isCopy,
-		isManifest: f.request.IsManifest,
+		isManifest:   f.request.IsManifest,
 		downlinkRate: f.engine.downlink.getRate(),
 	})
 	if f.locator.isNotFound {
