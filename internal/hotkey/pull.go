@@ -208,7 +208,9 @@ func (p *pull) run() {
 	defer p.cancel()
 	<-s.Downloader.StartFetch(ctx, download.Request{
 		Key: p.key, Size: download.UnknownSize, Timeout: pullTimeout,
-		Providers: p.providers, Authorize: p.authorize, OnBlock: p.addBlock,
+		// The reader's first window is a share of its demand. That of a copy is the demand of the readers that it is for.
+		FollowingBytes: readersPerCopy * int64(p.maxSize),
+		Providers:      p.providers, Authorize: p.authorize, OnBlock: p.addBlock,
 	})
 	p.publish()
 	if p.isCached && p.chunk.CountMissingBlocks() > 0 {
