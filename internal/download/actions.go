@@ -20,7 +20,7 @@ const lingerTime = 6 * time.Second
 func (a sendRequest) perform(d *Downloader) {
 	c := call{downloader: d, exchange: a.exchange}
 	if x := a.exchange; x.isUrgent {
-		x.get.RepairRows = d.config.Endpoint.ChooseRepairRows(x.source.contact, x.expectedBytes, d.engine.downlink.getRate())
+		x.get.RepairRows = d.config.Endpoint.ChooseRepairRows(x.source.contact, x.expectedBytes, d.engine.downlink.getSpareRate())
 	}
 	message := wire.Encode(&a.exchange.get)
 	message.IsCrowded = a.exchange.fetch.isHot

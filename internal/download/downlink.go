@@ -193,10 +193,19 @@ func (d *downlink) getRate() float64 {
 	return d.getExpectedCapacity()
 }
 
+// getSpareRate returns the rate that may justify redundant bytes: none during what may be a policer's burst, whose end
+// takes the rest of the send ratio.
+func (d *downlink) getSpareRate() float64 {
+	if d.receivedBytes < maxBurstBytes && !d.rampUp.isLinkMeasured() {
+		return 0
+	}
+	return d.getRate()
+}
+
 // getExpectedCapacity exceeds the measured capacity only during the ramp-up.
 func (d *downlink) getExpectedCapacity() float64 {
 	var firstRate float64
-	if firstWindow := min(firstWindowShare*d.getTotalDemand(), maxFirstWindow); d.receivedBytes < firstWindow {
+	if firstWindow := min(firstFlightShare*d.getTotalDemand(), maxFirstWindow); d.receivedBytes < firstWindow {
 		firstRate = firstWindow / (d.roundTrip + sourceQueueDelay).Seconds()
 	}
 	return max(d.capacity, d.rampUp.predictCapacity(firstRate, d.sustainedRate > 0))

@@ -9,7 +9,7 @@ const (
 	firstFlightShare, minFlightBytes = 0.06, 6 * chunk.BlockSize
 	// It grows by slowFlightGain times the bytes received. Until an overflow it grows by fastFlightGain times them, up to
 	// maxFlightShare of the demand beyond reservedDemand: what a send ratio of 1.5 can lose once.
-	slowFlightGain, fastFlightGain, maxFlightShare = 0.2, 4, 0.3
+	slowFlightGain, fastFlightGain, maxFlightShare = 0.2, 12, 0.3
 	// With a remembered capacity it starts at rememberedFlightShare of that demand, which a slower link may drop.
 	rememberedFlightShare = 0.2
 )
