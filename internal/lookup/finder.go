@@ -198,14 +198,17 @@ func (f *Finder) findClosestUntil(ctx context.Context, search *Search, count int
 	result, target := Neighborhood{
 		Relays: make(map[identity.NodeID][]wire.Contact), SpareRates: make(map[identity.NodeID]int64), Full: make(map[identity.NodeID]bool),
 	}, search.target
-	spaces := make(map[identity.NodeID]identity.Space)
+	spaces, offerCounts := make(map[identity.NodeID]identity.Space), make(map[identity.NodeID]int)
 	onReply := func(sender wire.Contact, reply *wire.Peers) {
 		spaces[sender.ID] = reply.Space
 		if reply.Full {
 			result.Full[sender.ID] = true
 		}
-		if _, hasAnswered := result.SpareRates[sender.ID]; !hasAnswered && len(result.Offered) < maxCandidates {
-			result.Offered = append(result.Offered, reply.ListOffered()...)
+		for _, contact := range reply.ListOffered() {
+			if offerCounts[contact.ID]%placement.OfferKeeperCount == 0 && len(result.Offered) < maxCandidates {
+				result.Offered = append(result.Offered, contact)
+			}
+			offerCounts[contact.ID]++
 		}
 		result.SpareRates[sender.ID] = int64(reply.SpareRate)
 		for _, contact := range reply.Contacts {

@@ -24,6 +24,8 @@ func (f *Finder) SampleHolders(ctx context.Context, key chunk.Key) (Neighborhood
 	}
 	search.width = max(search.width, routing.NeighborhoodSize)
 	sample.Closest = compactByID(search.ListWindow(time.Now()))
+	// The sample has a third of the positions of nodes behind NAT. Each counts three times, or those nodes would fill last.
+	sample.Offered = slices.Concat(slices.Repeat(sample.Offered, 3), slices.Repeat(sample.Attached, 2))
 	return sample, err
 }
 

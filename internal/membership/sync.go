@@ -241,10 +241,12 @@ func (t *deficitTimer) isPersistent(liveCount, partnerLiveCount int, now time.Ti
 
 func isWidePeer(peer routing.Peer) bool { return peer.IsLive() && peer.Version >= 3 }
 
-// fetchWholeTable takes the table of an always-on node if there is one, to spare home uplinks.
+// fetchWholeTable takes the table of an always-on node if there is one, to spare home uplinks. That of an earlier
+// release lacks the nodes' spaces.
 func (s *tableSync) fetchWholeTable(ctx context.Context) error {
 	table := s.service.Endpoint.Table
-	sources := table.SampleContacts(1, func(peer routing.Peer) bool { return isWidePeer(peer) && peer.AlwaysOn })
+	sources := table.SampleContacts(1, func(peer routing.Peer) bool { return isWidePeer(peer) && peer.AlwaysOn && peer.Space.IsKnown() })
+	sources = append(sources, table.SampleContacts(1, func(peer routing.Peer) bool { return isWidePeer(peer) && peer.AlwaysOn })...)
 	sources = append(sources, table.SampleContacts(1, isWidePeer)...)
 	now, dueAt := int64(time.Since(s.startTime)), s.nextBulkAt.Load()
 	// No other fetch starts while this one runs.

@@ -19,16 +19,14 @@ const (
 	// Offers are renewed every offerInterval. A change of the relay or of the space renews them after minOfferInterval.
 	offerInterval, minOfferInterval = 5 * time.Minute, 30 * time.Second
 	maxConcurrentOffers             = 4
-	// maxOfferAttempts nodes near a position are asked to keep its offer.
-	maxOfferAttempts = 3
 )
 
-// offerer announces the derived positions of a node behind NAT that is larger than the mean. Each goes to one
-// reachable node near it, which a writer's lookup asks. One goroutine owns it.
+// offerer announces the derived positions of a node behind NAT that is larger than the mean. Each goes to a few
+// reachable nodes near it, which a writer's lookup asks. One goroutine owns it.
 type offerer struct {
 	*Attacher
-	// keepers[i] has last accepted position i, or is the zero Contact.
-	keepers []wire.Contact
+	// keepers[i] have last accepted position i.
+	keepers [][]wire.Contact
 	// The rest describes the last round.
 	relay     wire.Contact
 	space     identity.Space
@@ -50,7 +48,7 @@ func (o *offerer) run(ctx context.Context) {
 		}
 		o.space = record.Space
 		o.offeredAt = time.Now()
-		o.keepers = append(o.keepers, make([]wire.Contact, max(positionCount-len(o.keepers), 0))...)
+		o.keepers = append(o.keepers, make([][]wire.Contact, max(positionCount-len(o.keepers), 0))...)
 		var group errgroup.Group
 		group.SetLimit(maxConcurrentOffers)
 		for index := 1; index < positionCount && o.Endpoint.Throttle.Wait(ctx, 0); index++ {
@@ -63,19 +61,24 @@ func (o *offerer) run(ctx context.Context) {
 	}
 }
 
-// offerPosition returns the node that keeps the offer now. The previous one goes first, which saves a narrow table a lookup.
-func (o *offerer) offerPosition(ctx context.Context, index int) wire.Contact {
+// offerPosition returns the nodes that keep the offer now. A narrow table needs a lookup only if one of the previous ones fails.
+func (o *offerer) offerPosition(ctx context.Context, index int) (keepers []wire.Contact) {
 	request := &wire.Attach{Space: o.space, PositionIndex: uint16(index), Relay: wire.Contacts{o.relay}}
-	isAccepted := func(keeper wire.Contact) bool { return o.Endpoint.Call(ctx, keeper, request, &wire.Accept{}) == nil }
-	if keeper := o.keepers[index]; keeper.HasRoute() && isAccepted(keeper) {
-		return keeper
+	offerTo := func(candidates []wire.Contact) {
+		options := rpc.HedgeOptions{Count: placement.OfferKeeperCount - len(keepers), Delay: o.Endpoint.GetHedgeDelay(candidates, minAttachHedgeDelay), Workers: &o.calls}
+		keepers = append(keepers, rpc.Hedge(ctx, candidates, options, func(keeper wire.Contact) (wire.Contact, error) {
+			return keeper, o.Endpoint.Call(ctx, keeper, request, &wire.Accept{})
+		})...)
+	}
+	offerTo(o.keepers[index])
+	if len(keepers) == placement.OfferKeeperCount {
+		return keepers
 	}
 	target := keyspace.Range{First: placement.GetPosition(o.Endpoint.Self.ID, index)}.GetFirstKey()
 	closest, _ := o.Finder.EstimateClosest(ctx, identity.NodeID(target)) // The next round tries again.
-	// A node of an earlier release would take the offer for an attachment.
-	closest = slices.DeleteFunc(closest, func(contact wire.Contact) bool { return !contact.Space.IsKnown() })
-	if keeperIndex := slices.IndexFunc(closest[:min(len(closest), maxOfferAttempts)], isAccepted); keeperIndex >= 0 {
-		return closest[keeperIndex]
-	}
-	return wire.Contact{}
+	offerTo(slices.DeleteFunc(closest[:min(len(closest), maxRelayRank)], func(contact wire.Contact) bool {
+		// A node of an earlier release would take the offer for an attachment.
+		return !contact.Space.IsKnown() || slices.ContainsFunc(keepers, func(keeper wire.Contact) bool { return keeper.ID == contact.ID })
+	}))
+	return keepers
 }

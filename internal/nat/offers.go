@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// A node keeps under one offer on average, and more only where few nodes are reachable.
+	// A node keeps 2 offers on average, and more only where few nodes are reachable.
 	maxOfferCount, maxListedOfferCount = 64, 8
 	offerTTL                           = 2*offerInterval + time.Minute
 )

@@ -27,6 +27,10 @@ func (n *Node) startSpaceAnnouncer() {
 }
 
 func (n *Node) announceSpace(space identity.Space) (isChanged bool) {
+	// A later record would void the handover of a drained node, and one that says full would outlast a canceled drain.
+	if n.store.GetUsage().Quota == 0 || n.store.IsDrained() {
+		return false
+	}
 	return n.endpoint.Self.UpdateRecord(func(record *identity.Record) {
 		if !space.IsCloseTo(record.Space) {
 			record.Space = space
@@ -38,10 +42,6 @@ func (n *Node) runSpaceAnnouncer(ctx context.Context) {
 	// Every repair that a loss makes necessary is due by then.
 	joinDeadline := time.Now().Add(n.config.Repair.WithDefaults().AbsenceTimeout)
 	for delay := time.Second / 4; rpc.Sleep(ctx, delay); delay = min(delay*3/2, spaceInterval) {
-		// A later record would void the handover of a drained node.
-		if n.store.GetUsage().Quota == 0 {
-			continue
-		}
 		space := n.store.DescribeSpace()
 		if time.Now().Before(joinDeadline) && space.GetFreeRatio() >= emptyFreeRatio && isFilled(n.endpoint.Table) {
 			// The others have little room, so the repairs after a loss depend on the nodes that replace the lost ones.

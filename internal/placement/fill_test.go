@@ -236,3 +236,21 @@ func TestMeasureFill(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkMapPredict(b *testing.B) {
+	for _, nodeCount := range []int{1000, 25_000, 100_000} {
+		f := newFilledNetwork(nodeCount, 4, 1, false)
+		f.fillTo(min(0.5, 2000/float64(nodeCount)))
+		b.Run(fmt.Sprint(nodeCount), func(b *testing.B) {
+			for b.Loop() {
+				f.Map.Predict(f.drawKey(), chunk.MaxSize)
+			}
+		})
+		b.Run(fmt.Sprint(nodeCount, " index"), func(b *testing.B) {
+			for b.Loop() {
+				f.Map.Refresh()
+				f.Map.GetScale()
+			}
+		})
+	}
+}

@@ -18,6 +18,9 @@ const (
 	minClaimRank     = 2
 	// MaxPositionCount bounds the co-holders of one node.
 	MaxPositionCount = 256
+	// OfferKeeperCount nodes near a derived position of a node behind NAT name it to writers. With one, writers that
+	// ask only the 3 closest nodes leave those disks 80% full when the others refuse uploads.
+	OfferKeeperCount = 4
 )
 
 // Scale relates a node's capacity to those of the others, so that placement has no constant in bytes. With the

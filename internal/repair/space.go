@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,8 +62,10 @@ func (s *Service) sampleSpace(ctx context.Context, target identity.NodeID, neigh
 		}
 	}
 	var contacts []wire.Contact
-	for _, contact := range append(neighborhood.Closest, neighborhood.Attached...) {
-		if _, isSampled := samples[contact.ID]; !isSampled {
+	// The free space can be on a few large nodes, which are seldom among the closest.
+	distant := s.Uploader.ListDistant(ctx, chunk.Key(target), neighborhood.Closest)
+	for _, contact := range slices.Concat(neighborhood.Closest, neighborhood.Attached, neighborhood.Offered, distant) {
+		if _, isSampled := samples[contact.ID]; !isSampled && !containsNode(contacts, contact.ID) {
 			contacts = append(contacts, contact)
 		}
 	}

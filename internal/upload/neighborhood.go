@@ -84,6 +84,11 @@ func (u *Uploader) listFartherNodes(ctx context.Context, job *Job, closest []wir
 	return nodes
 }
 
+// ListDistant returns the directly reachable nodes that could take a large chunk because of their space, given those closest to key.
+func (u *Uploader) ListDistant(ctx context.Context, key chunk.Key, closest []wire.Contact) []wire.Contact {
+	return u.listFartherNodes(ctx, &Job{Key: key, Size: chunk.MaxSize}, closest).distant
+}
+
 func countFull(contacts []wire.Contact) (count int) {
 	for _, contact := range contacts {
 		if contact.Space.IsFull() && !contact.Space.HasSmallRoom() {
