@@ -12,7 +12,7 @@ const (
 	// A train that arrives below dispersedRatio of its source's rate has been spaced by a slower link.
 	dispersedRatio = 0.7
 	// Before any train has arrived, firstFlightShare of the demand is requested, up to maxFirstWindow bytes.
-	maxFirstWindow = 4 << 20
+	maxFirstWindow = 2 << 20
 	// The capacity is expected to be earlyRampGain times the peak rate, and lateRampGain times once a rate has been
 	// sustained, since the last step overshoots by that factor.
 	earlyRampGain, lateRampGain = 3, 2
