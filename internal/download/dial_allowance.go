@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -25,17 +26,21 @@ func (a *dialAllowance) isScarce() bool { return a.FreeCount < a.ReserveCount }
 // isExhausted reports whether no fetch may dial.
 func (a *dialAllowance) isExhausted() bool { return a.FreeCount <= -maxQueuedDials }
 
-// getSourceLimit returns the number of sources, in use or being probed, from which a fetch may not dial. It falls
-// with the reserve, so that the demand settles at the rate at which entries expire. A fetch gets one more for each
-// second of limitedTime, so that a slow source does not decide it.
-func (a *dialAllowance) getSourceLimit(limitedTime time.Duration) int {
-	switch {
-	case a.isExhausted():
+// isScarceFor is isScarce for a fetch after which followingCount more chunks need their sources.
+func (a *dialAllowance) isScarceFor(followingCount int) bool {
+	return a.isScarce() || a.FreeCount/stripedSourceCount < followingCount
+}
+
+// getSourceLimit returns the number of sources, in use or being probed, from which a fetch may not dial while entries are
+// scarce. It falls with them, so that the demand settles at the rate at which entries expire. A fetch gets one more for
+// each second of limitedTime, so that a slow source does not decide it.
+func (a *dialAllowance) getSourceLimit(followingCount int, limitedTime time.Duration) int {
+	if a.isExhausted() {
 		return 0
-	case !a.isScarce():
-		return math.MaxInt
 	}
-	return 1 + (stripedSourceCount-1)*max(a.FreeCount, 0)/max(a.ReserveCount, 1) + int(limitedTime/time.Second)
+	freeCount := max(a.FreeCount, 0)
+	extraCount := min((stripedSourceCount-1)*freeCount/max(a.ReserveCount, 1), freeCount/(2*followingCount+1))
+	return 1 + extraCount + int(limitedTime/time.Second)
 }
 
 // needsDial reports whether a request on p would have to dial.
@@ -45,17 +50,19 @@ func (p *path) needsDial(now time.Time) bool {
 
 // mayDial reports whether the allowance admits a probe to contact.
 func (l *locator) mayDial(now time.Time, contact wire.Contact) bool {
-	dials := &l.network.dials
-	if !dials.isScarce() {
+	dials, followingCount := &l.network.dials, int(min(l.demand.followingBytes/chunk.MaxSize, math.MaxInt16))
+	if !dials.isScarceFor(followingCount) {
 		return true
 	}
 	if p, isKnown := l.network.paths.Peek(getRoute(contact)); isKnown && !p.needsDial(now) {
 		return true
 	}
 	activeCount := l.countSources(func(other *source) bool {
-		return other.state == sourceProbing && !other.isOverdue() || l.transfer.isServing(other)
+		// A request is often overdue because of one lost packet.
+		isDelivering := other.hasDelivered && other.state == sourceConfirmed && l.demand.clock.stallTime < limitedDelay
+		return other.state == sourceProbing && !other.isOverdue() || isDelivering || l.transfer.isServing(other)
 	})
-	if activeCount < dials.getSourceLimit(l.demand.supply.limitedTime) {
+	if activeCount < dials.getSourceLimit(followingCount, l.demand.supply.limitedTime) {
 		return true
 	}
 	l.isWaitingForDial = activeCount == 0

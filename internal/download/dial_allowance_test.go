@@ -51,3 +51,28 @@ func TestNextDialGoesToANewStream(t *testing.T) {
 		t.Errorf("the new stream has %d requests and FreeCount is %d, expected 1 and %d", lookup.trace.RequestCount, m.engine.dials.FreeCount, -maxQueuedDials)
 	}
 }
+
+func TestLongDownloadLeavesNATEntriesToItsLaterChunks(t *testing.T) {
+	allowance := dialAllowance{transport.DialBudget{FreeCount: 600, ReserveCount: 200}}
+	if allowance.isScarceFor(50) || !allowance.isScarceFor(250) {
+		t.Error("600 free entries must suffice for 50 following chunks, and not for 250")
+	}
+	if limit := allowance.getSourceLimit(250, 0); limit != 2 {
+		t.Errorf("a limit of %d sources, expected 2", limit)
+	}
+}
+
+func TestOverdueRangeDoesNotTakeAScarceNATEntry(t *testing.T) {
+	d := newLocatorDriver(t, newHolders(2)...)
+	d.network.dials.DialBudget = transport.DialBudget{ReserveCount: 200}
+	late := d.ensureSource(d.model.nodes[0].contact)
+	late.state = sourceConfirmed
+	late.hasDelivered = true
+	late.overdueCount = 1
+	for stallTime, expected := range map[time.Duration]bool{testRoundTrip: false, time.Second: true} {
+		d.demand.clock.stallTime = stallTime
+		if mayDial := d.mayDial(d.model.now, d.model.nodes[1].contact); mayDial != expected {
+			t.Errorf("mayDial is %t after a stall of %v, expected %t", mayDial, stallTime, expected)
+		}
+	}
+}

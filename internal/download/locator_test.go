@@ -29,7 +29,7 @@ func newLocatorDriver(t *testing.T, nodes ...*modelNode) *locatorDriver {
 }
 
 func (*locatorDriver) canServe(s *source) bool                          { return s.state == sourceConfirmed }
-func (d *locatorDriver) isServing(s *source) bool                       { return d.canServe(s) }
+func (d *locatorDriver) isServing(s *source) bool                       { return d.canServe(s) && !s.isOverdue() }
 func (*locatorDriver) isRedundant(*source) bool                         { return false }
 func (*locatorDriver) mayUse(s *source) bool                            { return !s.isRelayed() }
 func (*locatorDriver) addProbePayload(_ *source, get wire.Get) wire.Get { return get }
