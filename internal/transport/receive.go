@@ -6,7 +6,7 @@ import (
 )
 
 func (e *Endpoint) receiveArrival(a *arrival, receivedAt instant) {
-	e.stats.ReceivedAt = receivedAt
+	e.stats.ReceivedAt = max(e.stats.ReceivedAt, receivedAt)
 	e.stats.ReceivedPackets += int64(a.count)
 	e.stats.ReceivedBytes += int64(a.byteCount)
 	if a.openedBy != nil {

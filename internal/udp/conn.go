@@ -29,7 +29,7 @@ type Train struct {
 	Address     netip.AddrPort
 	Data        []byte
 	SegmentSize int
-	// ReceivedAt is when the kernel received the train, or the zero time if that is unknown. Unlike
+	// ReceivedAt is when the kernel received the train, to within 0.1 ms, or the zero time if that is unknown. Unlike
 	// the time of Read, it does not depend on how busy the process is.
 	ReceivedAt time.Time
 }

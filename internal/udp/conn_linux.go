@@ -16,10 +16,6 @@ import (
 const (
 	// batchSize is the number of messages per recvmmsg or sendmmsg call.
 	batchSize = 16
-	// receiveBufferSize holds the largest train that GRO builds.
-	receiveBufferSize = 64 << 10
-	// maxReadSize keeps a read in the CPU's cache until it has been processed.
-	maxReadSize = 320 << 10
 	// maxSegments is UDP_MAX_SEGMENTS in kernels before 6.9.
 	maxSegments = 64
 )
@@ -57,8 +53,10 @@ type batch struct {
 	controls  [batchSize]controlBuffer
 
 	start, end int
-	count      int
-	errno      syscall.Errno
+	// isNonblocking makes EAGAIN a result.
+	isNonblocking bool
+	count         int
+	errno         syscall.Errno
 	// invoke is the syscall.RawConn callback, bound once so that a call allocates nothing.
 	invoke func(descriptor uintptr) bool
 }
@@ -71,7 +69,7 @@ func newBatch(trap uintptr) *batch {
 		count, _, errno := unix.RawSyscall6(trap, descriptor,
 			uintptr(unsafe.Pointer(&b.headers[b.start])), uintptr(b.end-b.start), 0, 0, 0)
 		b.count, b.errno = int(count), errno
-		return errno != unix.EAGAIN
+		return errno != unix.EAGAIN || b.isNonblocking
 	}
 	return b
 }
@@ -142,84 +140,6 @@ func (c *batchConn) GetBufferStats() BufferStats {
 	})
 	// The kernel doubles the requested size, for its own overhead.
 	return BufferStats{Size: int(values[unix.SK_MEMINFO_RCVBUF] / 2), DropCount: int64(values[unix.SK_MEMINFO_DROPS])}
-}
-
-// batchReader holds the results of recvmmsg.
-type batchReader struct {
-	conn    *batchConn
-	receive *batch
-	// buffers grows only when a read fills it, so an idle socket holds two.
-	buffers  [][]byte
-	received []Train
-	// trainLimit is the number of trains that fit maxReadSize, if they are like the latest.
-	trainLimit int
-}
-
-func (c *batchConn) NewReader() Reader {
-	return &batchReader{conn: c, receive: newBatch(unix.SYS_RECVMMSG), trainLimit: batchSize}
-}
-
-func (c *batchConn) Read() ([]Train, error) { return c.reader.Read() }
-
-func (r *batchReader) Read() ([]Train, error) {
-	b := r.receive
-	for {
-		if len(r.received) == len(r.buffers) && len(r.buffers) < r.trainLimit {
-			r.buffers = append(r.buffers, make([]byte, receiveBufferSize))
-		}
-		b.end = min(len(r.buffers), r.trainLimit)
-		for index, buffer := range r.buffers[:b.end] {
-			header := b.setMessage(index, buffer, unix.SizeofSockaddrInet6)
-			header.Control = (*byte)(unsafe.Pointer(&b.controls[index]))
-			header.SetControllen(int(unsafe.Sizeof(controlBuffer{})))
-		}
-		r.received = r.received[:0]
-		if err := r.conn.raw.Read(b.invoke); err != nil {
-			return nil, net.ErrClosed
-		}
-		now, byteCount := time.Now(), 0
-		for index := 0; b.errno == 0 && index < b.count; index++ {
-			size := int(b.headers[index].length)
-			train := Train{Address: decodeAddress(&b.addresses[index]), Data: r.buffers[index][:size], SegmentSize: size}
-			header := &b.headers[index].header
-			if local := applyControls(&train, unsafe.Slice(header.Control, header.Controllen), now); local.IsValid() {
-				r.conn.sources.recordArrival(train.Address, local, now)
-			}
-			if size > 0 {
-				r.received = append(r.received, train)
-				byteCount += size
-			}
-		}
-		if len(r.received) > 0 {
-			r.trainLimit = min(maxReadSize*len(r.received)/byteCount, batchSize)
-			return r.received, nil
-		}
-	}
-}
-
-// applyControls takes the segment size and the arrival time from the control messages of a train.
-// It returns the local address, which only a wildcard socket asks for.
-func applyControls(train *Train, controls []byte, now time.Time) (local netip.Addr) {
-	for len(controls) >= unix.SizeofCmsghdr {
-		header := (*unix.Cmsghdr)(unsafe.Pointer(&controls[0]))
-		data := controls[unix.CmsgLen(0):header.Len]
-		switch {
-		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_PKTINFO:
-			local = netip.AddrFrom4((*unix.Inet4Pktinfo)(unsafe.Pointer(&data[0])).Spec_dst)
-		case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_PKTINFO:
-			local = netip.AddrFrom16((*unix.Inet6Pktinfo)(unsafe.Pointer(&data[0])).Addr).Unmap()
-		case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO:
-			train.SegmentSize = int(binary.NativeEndian.Uint32(data))
-		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
-			// The timestamp is on the wall clock. Its age converts it to the monotonic clock, unless
-			// the wall clock has just been stepped.
-			if age := time.Duration(now.UnixNano() - (*unix.Timespec)(unsafe.Pointer(&data[0])).Nano()); age >= 0 && age < time.Second {
-				train.ReceivedAt = now.Add(-age)
-			}
-		}
-		controls = controls[min(unix.CmsgSpace(len(data)), len(controls)):]
-	}
-	return local
 }
 
 func (c *batchConn) Write(trains []Train) error {
