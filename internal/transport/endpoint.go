@@ -189,7 +189,7 @@ func (e *Endpoint) lock() {
 func (e *Endpoint) unlock() {
 	var unsent *output
 	switch {
-	case e.isInPass:
+	case e.isInPass || e.receivers.passes.waitingCount.Load() > 0:
 	case !e.isClosed:
 		e.sendPackets()
 		unsent = e.takeOutput()

@@ -17,6 +17,7 @@ type input struct {
 	// isParallel makes the pass leave its OnSegment events in segments, for its receiver.
 	isParallel bool
 	segments   []event
+	queuedInput
 
 	// These are scratch memory of addTrains.
 	opener packetCipher

@@ -32,6 +32,9 @@ func (e *Endpoint) runExclusivePass(in *input) (unsent *output, isClosed bool) {
 	e.lock()
 	defer e.mutex.Unlock()
 	e.isInPass, e.passStartedAt = true, e.now
+	if in.isQueued {
+		e.receivers.passes.waitingCount.Add(-1)
+	}
 	readAt, dueAt := e.now, e.timerDeadline
 	if len(in.arrivals) > 0 && !in.arrivals[0].receivedAt.IsZero() {
 		dueAt = min(dueAt, in.arrivals[0].receivedAt.Sub(e.epoch))

@@ -27,7 +27,7 @@ func countWorkers(conn udp.Conn) int {
 // each read. After a large read it resigns, and takes that input through three steps on its own core:
 //
 //  1. It decrypts the packets, in parallel with other receivers.
-//  2. It runs the pass, in the order of the reads.
+//  2. The pass runs, in the order of the reads.
 //  3. It delivers the segments that the pass has completed, in parallel again.
 //
 // The first large read starts all but the first receiver, so an idle node has only one.
@@ -35,15 +35,16 @@ type receivers struct {
 	// openers maps the ID of each session that receives bodies to it, for input.addTrains.
 	openers sync.Map
 
-	// leaderMutex guards the fields below.
+	passes passQueue
+
+	// leaderMutex guards hasStarted.
 	leaderMutex sync.Mutex
-	// latestPass, unless it is nil, is closed when the pass of the latest large read has ended.
-	latestPass chan struct{}
-	hasStarted bool
+	hasStarted  bool
 }
 
 func (e *Endpoint) runReceiver(reader udp.Reader) {
 	r, in := &e.receivers, new(input)
+	in.hasRun = make(chan bool, 1)
 	for {
 		r.leaderMutex.Lock()
 		trains := e.readUntilBacklog(reader, in)
@@ -51,28 +52,18 @@ func (e *Endpoint) runReceiver(reader udp.Reader) {
 			r.leaderMutex.Unlock()
 			return
 		}
-		previousPass, pass := r.latestPass, make(chan struct{})
-		r.latestPass = pass
+		r.passes.add(in)
 		e.startReceivers()
 		r.leaderMutex.Unlock()
 
 		in.addTrains(trains, &r.openers)
 		in.isParallel = true
-		waitForPass(previousPass)
-		unsent, _ := e.runExclusivePass(in)
-		close(pass)
-		e.outputQueue.send(unsent)
+		e.runQueuedPass(in)
 		for _, segment := range in.segments {
 			segment.exchange.deliverDeferredSegment(segment)
 		}
 		clear(in.segments)
 		in.isParallel, in.segments = false, in.segments[:0]
-	}
-}
-
-func waitForPass(pass chan struct{}) {
-	if pass != nil {
-		<-pass
 	}
 }
 
@@ -91,8 +82,8 @@ func (e *Endpoint) readUntilBacklog(reader udp.Reader, in *input) []udp.Train {
 			return trains
 		}
 		in.addTrains(trains, &e.receivers.openers)
-		waitForPass(e.receivers.latestPass)
-		e.runPass(in)
+		e.receivers.passes.add(in)
+		e.runQueuedPass(in)
 	}
 }
 
