@@ -47,3 +47,30 @@ A reader had the same fault, since its dials are paced at the whole estimate. Wi
 - Three or four holders that are down halve a reader's retries of a busy one: 16 or 17 in 30 s, against 29.
 - A download of `peak-diverse` received nothing for 3 s. Its requests were not recorded.
 - `growth` on 2 cores had 11 timeouts at seed 2. One run of that seed after these changes had none, which does not show that they fixed it.
+
+## Progress before the first block (K23)
+
+Of 120 readers of 10 kB on a last signer of 256 kbit/s, 68 to 97 timed out. The holder now keeps a queue, and states each caller's position. Each row adds one change to the last.
+
+| What the failed fetches showed | Change | Timeouts of 120 |
+|---|---|---|
+| Rejections never counted as progress | A falling position restarts the timeout | 20 to 31 |
+| A probe to a dead node counted as the request for the only block, so the reader missed its turn. Others had received most of their block | Such probes ask for no block, and each KiB of a first block restarts the timeout | 0 to 4; 4 of 5 runs failed |
+| The reader was admitted after 12 s, and then waited 18 | The admission restarts the timeout | 2 of 9 runs failed |
+| The holder's rotation of whole segments took over 30 s | A reader that has waited 8 s gets one packet | 1 of 15 runs failed |
+| A late request had lost its position, and the second advance did not count | A position may rise twice | 0 of 18 runs failed |
+
+The first run after the second row passed, and the test was taken for fixed. It is not deterministic, and only repeats showed the rest.
+A holder that lies can now keep a fetch waiting for hours without a block, as it already could with one block in each timeout. The fetch asks the other holders meanwhile.
+
+## A starved reader (K19, K22)
+
+A reader that read its socket every 4 or 6 s timed out. Its measure of lateness ended at 1 s and discounted single pauses, so its dials expired before it read the responses, and
+holders closed its sessions before the ACKs came. Two stalls in a row now count as starvation. It lengthens the reader's dials, and a flag in the handshake gives it 25 s for an ACK.
+The two fetches take 16 and 66 s. Holders that run every 12 s (K20) need 24 s for one round trip, and still cause a timeout.
+
+## Lookups just after a mass crash
+
+Beside libtorrent, 2 of 150 lookups once failed just after a fifth of the nodes were killed, and their errors were not kept. In virtual time, 30% of 120 nodes were cut off, and
+the others made about 2,500 lookups of 1,200 chunks. Three failed, all for the one chunk whose 5 signers were down, and no other took over 3 s. The 150 lookups were
+of only 60 chunks, so one such chunk would explain both failures. That is not shown. Every timeout now names its cause.

@@ -5,3 +5,4 @@
 - **Cause.** A fetch and a repair keep only the 20 closest tables that a relay lists, and ignore the spill that those report.
 - **Fix.** Not attempted. It needs a wide search through relays.
 - **Tests.** `TestFetchReadsRecordsThatSpilledInAnotherAddressFamily` is expected to fail.
+- **Since.** A fetch asks a relay for the next 20 tables, up to 160, and that test passes. It was not run on real processes. `check` and repair still read only the closest 20.

@@ -92,3 +92,8 @@ One run each. None was repeated on the code before the fixes, so they show the b
 Both of these send ratios charge minutes of membership traffic to few downloads. We did not separate it.
 
 The remaining paths are in [K83](K83-real-process-runs.md).
+
+## Since
+
+The starved reader of the table above succeeds at 4 and 6 s ([read-timeouts.md](../read-timeouts.md#a-starved-reader-k19-k22)), in `TestFetchToleratesLongSchedulingDelaysOfTheReader`.
+Starved holders (K20) are open, and `TestFetchToleratesLongSchedulingDelaysOfTheHolders` is expected to fail. The original runs were not repeated. Each timeout now names its cause.

@@ -23,3 +23,5 @@ Known from the run on 20,000 nodes. An independent tester (a model) showed it on
 **Test.** `TestCrowdIsServedByTheLastSignerAfterItsUplinkFalls` in internal/download, with 54 readers.
 
 **Open.** Of 120 readers, which need the holder for about 36 s, 68 to 97 time out. `TestCrowdThatOutlastsItsTimeoutIsServedByTheLastSigner` is expected to fail.
+
+**Fixed since.** The holder queues its callers, and their advance is progress ([read-timeouts.md](../read-timeouts.md#progress-before-the-first-block-k23)). That test now asserts that all 120 succeed.
