@@ -153,7 +153,7 @@ func (f *fetch) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 		blockBytes, hashBytes := get.GetBodyLayout(f.assembly.size)
 		bodySize = blockBytes + hashBytes
 	}
-	x.isUrgent = bodySize > 0 && !f.isHot && f.getDueTime() < 3*s.path.roundTrip
+	x.isUrgent = bodySize > 0 && f.isUrgent(now, s.path)
 	x.setDeadlines(now, bodySize)
 	s.path.recordRequest(now)
 	x.setProgress(bodySize, 0)

@@ -18,8 +18,11 @@ const (
 	// A source that is negligibleFactor times slower than another shortens a fetch by far less than one of its
 	// blocks can be late, so it must finish negligibleLead earlier.
 	negligibleFactor, negligibleLead = 16, 400 * time.Millisecond
-	// pendingShare of its likely rate is expected of a holder that has yet to answer its probe.
-	pendingShare = 0.5
+	// pendingShare of its likely rate is expected of a holder that has yet to answer its probe, up to maxPendingAge.
+	// A probe is overdue earlier, since the RTT of a new peer is a guess.
+	pendingShare, maxPendingAge = 0.75, 350 * time.Millisecond
+	// A source that rejects or lags is expected back after minRecoveryTime, or twice as long as it has sent no block.
+	minRecoveryTime = 300 * time.Millisecond
 )
 
 // offer is what one source can add to a fetch: rate bytes a second, after delay.
@@ -69,12 +72,16 @@ func (f *fetch) getOffer(now time.Time, s *source) offer {
 	if f.request.IsUnordered && p.contendingStream == f.stream.id {
 		shareCount = max(shareCount, p.contenderCount)
 	}
-	return offer{delay: delay, rate: min(p.rate/float64(shareCount), f.engine.downlink.getRate())}
+	rate := p.rate
+	if p.uplinkRate > 0 {
+		rate = min(rate, 1.25*p.uplinkRate) // A queue that empties makes a sample too high.
+	}
+	return offer{delay: delay, rate: min(rate/float64(shareCount), f.engine.downlink.getRate())}
 }
 
 func (f *fetch) isNegligible(s *source) bool {
 	return slices.ContainsFunc(f.sources, func(other *source) bool {
-		return other.path.rate > negligibleFactor*s.path.rate && f.canServe(other) && other.damaged.isEmpty() && f.mayUse(other)
+		return max(other.path.rate, other.path.getOfferedRate()) > negligibleFactor*s.path.rate && other != s && f.canServe(other) && other.damaged.isEmpty() && f.mayUse(other)
 	})
 }
 
@@ -99,12 +106,18 @@ func (f *fetch) getPendingOffer(now time.Time, probe *exchange) offer {
 func (f *fetch) estimateSupplyTime(now time.Time, blockCount int, excluded *source) time.Duration {
 	offers := make([]offer, 0, maxSourceCount)
 	for _, s := range f.sources {
-		if s != excluded && f.isDependable(s) {
+		switch {
+		case s == excluded || !f.canServe(s):
+		case f.isDependable(s):
 			offers = append(offers, f.getOffer(now, s))
+		case s.damaged.isEmpty() && !s.isRelayed() && !f.isHot:
+			silentTime := min(now.Sub(s.path.deliveredAt), now.Sub(f.trace.Start))
+			delay := s.path.roundTrip + max(minRecoveryTime, 2*silentTime)
+			offers = append(offers, offer{delay: delay, rate: pendingShare * s.path.rate})
 		}
 	}
 	for _, x := range f.exchanges {
-		isPending := x.source.state == sourceProbing && x.source.isListed && !x.isOverdue
+		isPending := x.source.state == sourceProbing && x.source.isListed && (!x.isOverdue || now.Sub(x.sentAt) < maxPendingAge)
 		if isPending && !x.source.isRelayed() && !f.isHot { // The sources of a hot chunk mostly redirect.
 			offers = append(offers, f.getPendingOffer(now, x))
 		}

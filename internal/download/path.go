@@ -24,6 +24,8 @@ const (
 	rateAveragingTime = 40 * time.Millisecond
 	// rateTTL is how long a measured rate outranks the source's load report.
 	rateTTL = time.Second
+	// A report raises a measured rate by maxReportGain at most.
+	maxReportGain = 8
 )
 
 // route identifies one way to reach a node: at an address, or through a relay.
@@ -46,6 +48,8 @@ type path struct {
 	// rate is what the path is expected to deliver to this node, as measured at sampledAt.
 	rate      float64
 	sampledAt time.Time
+	// latestRate is the latest sample by itself.
+	latestRate float64
 	// uplinkRate is the node's reported uplink, or 0, and flowCount its number of other readers.
 	uplinkRate, flowCount float64
 	// maxRate is the latest wire.Get.MaxRate.
@@ -117,15 +121,23 @@ func (p *path) getSendTime(size int) time.Duration {
 	return toDuration(float64(size) / p.uplinkRate)
 }
 
-// applyReport takes the load that an answer states. spareRate is what older builds state instead.
-func (p *path) applyReport(now time.Time, report wire.LoadReport, spareRate uint32) {
+// getOfferedRate returns this node's share of the reported uplink, or 0 if there is no report.
+func (p *path) getOfferedRate() float64 { return p.uplinkRate / (1 + p.flowCount) }
+
+// applyReport takes the load that an answer states. spareRate is what older builds state instead. A holder learns
+// late that its uplink has fallen, and never that it loses packets, so with such signs a report only lowers the rate.
+func (p *path) applyReport(now time.Time, report wire.LoadReport, spareRate uint32, isLate bool) {
 	offeredRate := float64(spareRate)
 	p.uplinkRate = float64(report.UplinkRate)
 	if p.uplinkRate > 0 {
 		p.flowCount = report.GetFlowCount()
-		offeredRate = p.uplinkRate / (1 + p.flowCount)
+		offeredRate = p.getOfferedRate()
 	}
-	if offeredRate > 0 && now.Sub(p.sampledAt) > rateTTL+2*p.roundTrip+toDuration(chunk.BlockSize/p.rate) {
+	isDoubtful := offeredRate > p.rate && (isLate || p.hasSevereLoss())
+	if offeredRate > 0 && !isDoubtful && now.Sub(p.sampledAt) > rateTTL+2*p.roundTrip+toDuration(chunk.BlockSize/p.rate) {
+		if p.receivedBytes > 0 {
+			offeredRate = min(offeredRate, maxReportGain*p.rate)
+		}
 		p.rate = max(offeredRate, minPathRate)
 	}
 }
@@ -134,6 +146,7 @@ func (p *path) applyReport(now time.Time, report wire.LoadReport, spareRate uint
 // With isLowerBound, this node's downlink explains that duration.
 func (p *path) addRateSample(now time.Time, byteCount int64, duration time.Duration, isLowerBound bool) {
 	p.sampledAt = now
+	p.latestRate = float64(byteCount) / max(duration, time.Millisecond).Seconds()
 	rate := (p.rate*rateAveragingTime.Seconds() + float64(byteCount)) / (rateAveragingTime + duration).Seconds()
 	if rate > p.rate || !isLowerBound {
 		p.rate = max(rate, minPathRate)

@@ -40,26 +40,31 @@ func (f *fetch) outrunsDirectSources(relayed *source) bool {
 	if isContended || f.supply.limitedTime < limitedDelay {
 		return false
 	}
-	relayedRate := min(p.rate, f.engine.downlink.getRate())
+	// The queues and the loss of the direct sources may have lowered the downlink's estimate.
+	relayedRate := min(p.rate, max(f.engine.downlink.getRate(), p.latestRate))
 	return f.supply.directRate < min(minDirectRate, relayedRate/relayAdvantage)
 }
 
-// needsRelayedWitness reports whether relayed may be a witness, and every direct source that has sent data
-// has severe loss that the downlink does not explain. Those cost about as much as a relay, and count as sufficient
-// at a collapsed rate.
-func (f *fetch) needsRelayedWitness(relayed *source) (isNeeded bool) {
+// needsRelayedWitness reports whether relayed may be a witness that the direct sources' loss is their own.
+func (f *fetch) needsRelayedWitness(relayed *source) bool {
+	return f.hasOnlyLossySources() && f.engine.downlink.mayWitness(f.clock.tickedAt, relayed.path)
+}
+
+// hasOnlyLossySources reports whether every direct source that has sent data has severe loss, which a slow downlink
+// need not explain. Those cost about as much as a relay, and would count as sufficient at the rate that their loss leaves.
+func (f *fetch) hasOnlyLossySources() (isLossy bool) {
 	d := &f.engine.downlink
 	hasEvidence := d.isCollapsed() || f.clock.tickedAt.Sub(d.sourceLoss.witnessedAt) < refutationTTL
-	if !hasEvidence || f.isHot || f.isThrottled() || !d.mayWitness(f.clock.tickedAt, relayed.path) {
+	if !hasEvidence || f.isHot || f.isThrottled() {
 		return false
 	}
 	for _, s := range f.sources {
 		if s.isRelayed() || s.state != sourceConfirmed || s.path.losses.packetCount == 0 {
 			continue
 		}
-		if isNeeded = s.path.hasSevereLoss(); !isNeeded {
+		if isLossy = s.path.hasSevereLoss(); !isLossy {
 			break
 		}
 	}
-	return isNeeded
+	return isLossy
 }

@@ -52,7 +52,9 @@ func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, mea
 		f.failSource(now, s, sourceFaulty)
 		return
 	}
-	s.path.applyReport(now, data.LoadReport, data.SpareRate)
+	// A probe may have waited for its handshake.
+	isLate := !x.isProbe() && now.Sub(x.sentAt) > 2*s.path.getLatency()+f.engine.downlink.queueDelay
+	s.path.applyReport(now, data.LoadReport, data.SpareRate, isLate || s.wasConfirmed && s.isOverdue())
 	f.engine.downlink.observeSourceLoad(now, s.path)
 	if x.isProbe() {
 		// On a new session the body follows one round trip later, after address validation.
@@ -245,7 +247,7 @@ func (x *exchange) receiveRejection(now time.Time, rejection *wire.Reject, measu
 
 func (x *exchange) backOff(now time.Time, rejection *wire.Reject) {
 	s, retryAfter := x.source, rejection.GetRetryAfter()
-	s.path.applyReport(now, rejection.LoadReport, 0)
+	s.path.applyReport(now, rejection.LoadReport, 0, s.isOverdue())
 	if s.rejectionCount == 0 || now.After(s.path.retryAt) {
 		s.rejectionCount++ // The rejections of one window count once.
 	}

@@ -12,6 +12,8 @@ const (
 	// rangeDuration is how long one range occupies the downlink. Ranges from different distances arrive at
 	// random times, so several must fit into the link's queue.
 	rangeDuration = 15 * time.Millisecond
+	// For lossyRankTime after excess loss, a path ranks behind the others.
+	lossyRankTime = 5 * time.Second
 	// cpuBoundRangeBlocks is the least range of a CPU-bound process, whose cost is mostly per request.
 	cpuBoundRangeBlocks = 8
 
@@ -142,12 +144,12 @@ func (f *fetch) planAssignment(now time.Time, unrequested blockSet) (best assign
 	var bestLoad float64
 	deadline := max(f.getDueTime(), f.estimateSupplyTime(now, unrequested.count(), nil))
 	for _, s := range f.sources {
-		isBusy := !s.hasRoom(now) || f.isRampingUp(s) || f.isLagging(s) && deadline < neverFinishes
+		isBusy := !s.hasRoom(now) || f.isRampingUp(s) || f.isLagging(s) && slices.ContainsFunc(f.sources, f.isDependable)
 		if !f.canServe(s) || isBusy {
 			continue
 		}
 		load := s.path.getLoad()
-		if s.path.hasSevereLoss() {
+		if s.path.hasSevereLoss() || now.Sub(s.path.lossyAt) < lossyRankTime || f.isNegligible(s) {
 			load++ // Otherwise it could take every request that a restricted downlink admits.
 		}
 		if unrequested.isEmpty() {
@@ -202,9 +204,24 @@ func (f *fetch) getRangeBlocks(s *source) int {
 	return min(max(size/chunk.BlockSize, 1), wire.MaxRangeBlocks)
 }
 
-// needsHashesFrom reports whether a request to s should ask for the block hashes.
+// needsHashesFrom reports whether a request to s should ask for the block hashes. No block verifies without
+// them, so a large chunk that is soon due asks two sources.
 func (f *fetch) needsHashesFrom(s *source) bool {
-	return f.assembly.needsHashes() && !slices.ContainsFunc(f.exchanges, func(x *exchange) bool {
-		return x.get.Hashes && x.get.MaxSize == 0 && (x.source == s || !x.isOverdue)
-	})
+	if !f.assembly.needsHashes() {
+		return false
+	}
+	freeCount := 1
+	if len(f.assembly.data) >= chunk.MaxSize/4 && f.getDueTime() < stallThreshold/2 {
+		freeCount = 2
+	}
+	for _, x := range f.exchanges {
+		switch {
+		case !x.get.Hashes || x.get.MaxSize != 0:
+		case x.source == s:
+			return false
+		case !x.isOverdue && x.lagTime == 0:
+			freeCount--
+		}
+	}
+	return freeCount > 0
 }

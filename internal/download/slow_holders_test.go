@@ -10,41 +10,63 @@ import (
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 )
 
-// TestSlowHoldersAreNoWorseThanStoppedOnes degrades four holders of a chunk. The fifth is healthy, and may need a relay.
-func TestSlowHoldersAreNoWorseThanStoppedOnes(t *testing.T) {
-	const readCount, maxExtraTime = 7, 2 * time.Second
-	for _, isRelayed := range []bool{false} {
-		for name, uplink := range map[string]netem.Direction{
-			"128 kbit": {Rate: 128e3, Queue: time.Second}, "512 kbit": {Rate: 512e3}, "policed": {Rate: 256e3, PolicerBurst: 100e3}, "lossy": {Rate: 30e6, Loss: 0.5},
-		} {
-			t.Run(fmt.Sprintf("%s, relayed %t", name, isRelayed), func(t *testing.T) {
-				runInBubble(t, func(t *testing.T) {
-					cluster, data, degraded := saveWithOneHealthyHolder(t, isRelayed)
-					for _, holder := range degraded {
-						if err := holder.Host.SetLink(netem.Link{Up: uplink, Down: netem.Direction{Rate: 100e6}, Delay: 10 * time.Millisecond}); err != nil {
-							t.Fatal(err)
-						}
+func TestSlowOrLossyHoldersAreNoWorseThanStoppedOnes(t *testing.T) {
+	for name, uplink := range map[string]netem.Direction{
+		"128 kbit": {Rate: 128e3, Queue: time.Second}, "policed": {Rate: 256e3, PolicerBurst: 100e3}, "lossy": {Rate: 30e6, Loss: 0.5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				cluster, data, degraded := saveWithOneHealthyHolder(t, false)
+				for _, holder := range degraded {
+					if err := holder.Host.SetLink(netem.Link{Up: uplink, Down: netem.Direction{Rate: 100e6}, Delay: 10 * time.Millisecond}); err != nil {
+						t.Fatal(err)
 					}
-					timeReads := func() (durations []time.Duration) {
-						for range readCount {
-							time.Sleep(3 * time.Second)
-							reader := cluster.AddClient(nodetest.Options{NAT: netem.NATStrict, Link: newLink(20e6, 100e6)})
-							durations = append(durations, fetchFile(t, reader, [][]byte{data}))
-						}
-						return slices.Sorted(slices.Values(durations))
-					}
-					slow := timeReads()
-					for _, holder := range degraded {
-						holder.SetCutOff(true)
-					}
-					stopped := timeReads()
-					t.Logf("slow %v, stopped %v", slow, stopped)
-					if slow[readCount/2] > stopped[readCount/2]+maxExtraTime {
-						t.Errorf("expected medians that differ by at most %v", maxExtraTime)
-					}
-				})
+				}
+				compareWithStoppedHolders(t, cluster, data, degraded)
 			})
+		})
+	}
+}
+
+func TestRateLimitedHoldersDoNotRationTheRelayOfAFastOne(t *testing.T) {
+	for _, uploadRate := range []int64{16e3, 100e3} {
+		t.Run(fmt.Sprint(uploadRate), func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				cluster, data, degraded := saveWithOneHealthyHolder(t, true)
+				for _, holder := range degraded {
+					holder.Options.Config.UploadRate = uploadRate
+					holder.Options.Config.Founder = false
+					if err := holder.Close(); err != nil {
+						t.Fatal(err)
+					}
+					cluster.Start(holder)
+				}
+				time.Sleep(30 * time.Second)
+				compareWithStoppedHolders(t, cluster, data, degraded)
+			})
+		})
+	}
+}
+
+// compareWithStoppedHolders times new readers of data before and after it cuts the degraded holders off.
+func compareWithStoppedHolders(t *testing.T, cluster *nodetest.Cluster, data []byte, degraded []*nodetest.Member) {
+	const readCount, maxExtraTime = 7, 700 * time.Millisecond
+	timeReads := func() (durations []time.Duration) {
+		for range readCount {
+			time.Sleep(3 * time.Second)
+			reader := cluster.AddClient(nodetest.Options{NAT: netem.NATStrict, Link: newLink(20e6, 100e6)})
+			durations = append(durations, fetchFile(t, reader, [][]byte{data}))
 		}
+		return slices.Sorted(slices.Values(durations))
+	}
+	slow := timeReads()
+	for _, holder := range degraded {
+		holder.SetCutOff(true)
+	}
+	stopped := timeReads()
+	t.Logf("slow %v, stopped %v", slow, stopped)
+	if slow[readCount/2] > stopped[readCount/2]+maxExtraTime {
+		t.Errorf("expected medians that differ by at most %v", maxExtraTime)
 	}
 }
 

@@ -102,3 +102,14 @@ func (f *fetch) getDueTime() time.Duration { return f.engine.downlink.getTransfe
 
 // isBulk reports whether f is one of several chunks of which only the last to end matters.
 func (f *fetch) isBulk() bool { return f.request.IsUnordered && f.request.FollowingBytes > 0 }
+
+// isUrgent reports whether two rounds of retransmissions on p would delay the stream. In the middle of a long
+// stream they only take room in the caller's window, which costs less than repair rows do.
+func (f *fetch) isUrgent(now time.Time, p *path) bool {
+	s := f.stream
+	isMiddle := s.followingBytes > 0
+	if !f.request.IsUnordered {
+		isMiddle = now.Sub(s.startedAt) > stallThreshold/2 && s.totalBytes > maxWindow && s.fetches[len(s.fetches)-1] != f
+	}
+	return !f.isHot && !isMiddle && f.getDueTime() < 3*p.roundTrip
+}

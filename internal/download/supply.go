@@ -76,7 +76,7 @@ func (f *fetch) updateSupply() {
 		isUnmeasured = f.engine.host.isCPUBound()
 	}
 	switch {
-	case directRate >= requiredRate, isUnmeasured && !f.clock.isStalled():
+	case directRate >= requiredRate && !f.hasOnlyLossySources(), isUnmeasured && !f.clock.isStalled():
 		f.supply.level = supplySufficient
 		f.supply.limitedTime = 0
 	case isAlive:
