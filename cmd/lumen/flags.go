@@ -21,6 +21,8 @@ const (
 	// catMemoryLimit holds the read-ahead for 10 Gbit/s at 50 ms, which slower paths do not use. catCacheLimit keeps
 	// the chunks that a reconstruction would otherwise fetch again.
 	catMemoryLimit, catCacheLimit = 384 << 20, 32 << 20
+	// getMemoryLimit holds the window for 12 Gbit/s at 50 ms. Up to about 4 Gbit/s a download uses DefaultMemoryLimit of it.
+	getMemoryLimit = 576 << 20
 	// minPeersForLocalUpload applies because a node never signs for its own upload, and a small
 	// network needs it as a signer.
 	minPeersForLocalUpload = 20

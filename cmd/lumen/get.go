@@ -51,6 +51,8 @@ func (cmd *getCommand) Run(ctx context.Context, c *console) error {
 	if cmd.Output == "" {
 		cmd.Output = path.Base(cmp.Or(cmd.Content.name, cmd.Content.cid.String()) + path.Clean("/"+cmd.Content.path))
 	}
+	cmd.memoryLimit = getMemoryLimit
+	cmd.cacheLimit = lumen.DefaultMemoryLimit / 3
 	start := time.Now()
 	client, err := cmd.openContent(ctx, c, &cmd.Content)
 	if err != nil {

@@ -14,11 +14,11 @@ type Window struct {
 	Context context.Context
 	Cancel  context.CancelCauseFunc
 	memory  *Memory
-	size    int
 	tasks   sync.WaitGroup
 
 	mutex         sync.Mutex
 	taskEnded     sync.Cond
+	size          int
 	reservedBytes int
 }
 
@@ -28,6 +28,13 @@ func NewWindow(ctx context.Context, memory *Memory, size int) *Window {
 	w.Context, w.Cancel = context.WithCancelCause(ctx)
 	w.taskEnded.L = &w.mutex
 	return w
+}
+
+// SetSize applies from the end of the next task on.
+func (w *Window) SetSize(size int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.size = size
 }
 
 // Start waits for capacity, calls begin on this goroutine, so that tasks begin in order, and runs the

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// downloadWindowSize bounds the memory of one download's open chunks.
-	downloadWindowSize = 128 << 20
 	// maxSpansPerBatch bounds the spans that are collected before their chunks are requested.
 	maxSpansPerBatch = 16 << 10
 
@@ -126,8 +124,14 @@ type downloader struct {
 
 func newDownloader(ctx context.Context, fetcher files.Fetcher, options GetOptions) *downloader {
 	memory := files.EnsureMemory(options.Memory)
-	resolver, stopReports := memory.NewDownloadResolver(fetcher, options.Timeout, options.OnChunk)
-	return &downloader{resolver: resolver, stopReports: stopReports, options: options, window: files.NewWindow(ctx, memory, downloadWindowSize), streamID: files.GenerateStreamID()}
+	window, sizer := files.NewWindow(ctx, memory, minWindowSize), new(windowSizer)
+	resolver, stopReports := memory.NewDownloadResolver(fetcher, options.Timeout, func(request download.Request, trace download.Trace) {
+		window.SetSize(sizer.addFetch(time.Now(), len(request.Buffer), trace))
+		if options.OnChunk != nil {
+			options.OnChunk(request, trace)
+		}
+	})
+	return &downloader{resolver: resolver, stopReports: stopReports, options: options, window: window, streamID: files.GenerateStreamID()}
 }
 
 func (d *downloader) setSpanReader(readSpans spanReader) {
