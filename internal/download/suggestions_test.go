@@ -46,3 +46,20 @@ func TestHolderHintIsNoEvidenceOfAChunk(t *testing.T) {
 		t.Errorf("the fetch has the result %v, expected not-found", m.results[f].Err)
 	}
 }
+
+func TestPredictedHoldersAreAskedBeforeTheClosestNodes(t *testing.T) {
+	holder := newUnknownHolder()
+	d := newLocatorDriver(t, append(newNonHolders(20), holder)...)
+	current := demand{statedSize: chunk.MaxSize, size: chunk.MaxSize, missingBytes: chunk.MaxSize, clock: progressClock{timeout: DefaultTimeout}}
+	d.advance(d.model.now, current)
+	first, probeCount := d.exchanges[0], len(d.exchanges)
+	if first.get.ExpectedSize != chunk.MaxSize {
+		t.Fatalf("the probe states a size of %d, expected %d", first.get.ExpectedSize, chunk.MaxSize)
+	}
+	d.removeExchange(first)
+	d.receivePeers(d.model.now, first.source, &wire.Peers{Predicted: wire.Contacts{holder.contact}, Wide: true})
+	d.advance(d.model.now, current)
+	if added := d.exchanges[probeCount-1:]; len(added) != 1 || added[0].source.contact.ID != holder.contact.ID {
+		t.Errorf("%d further probes, expected only one, to the predicted holder", len(added))
+	}
+}

@@ -1,16 +1,22 @@
 package node_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // saveHintedFile saves a file of large chunks among nodes of which few are primary, so that most holders are not
@@ -79,6 +85,27 @@ func TestLaterRunOfAClientAsksItsNearestPeersFirst(t *testing.T) {
 				t.Errorf("the fetch took %v with error %v, expected one near and one far round trip", result.Trace.Finish, result.Err)
 			}
 			_ = reader.Close()
+		}
+	})
+}
+
+func TestWideNodePredictsTheHoldersOfALargeChunk(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 8, nil)
+		self := rpc.NewSelf(cluster.Network.ID, identity.GenerateKeyPair(), identity.Record{}, time.Now())
+		caller, err := rpc.NewEndpoint(self, routing.NewTable(self.ID, 1), 1, transport.Config{Conn: cluster.Links.MustAddHost(netem.HostConfig{})})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer caller.Close()
+		caller.Serve()
+		asked := cluster.Nodes[0]
+		target := wire.Contact{Key: asked.Key.Public(), ID: asked.Key.Public().ID(), Address: asked.GetAddress()}
+		for size, expected := range map[uint32]int{0: 0, 1000: 0, chunk.MaxSize: wire.MaxPredictedHolders, math.MaxUint32: 0} {
+			var peers wire.Peers
+			if err := caller.Call(t.Context(), target, &wire.Get{ExpectedSize: size}, &peers); err != nil || len(peers.Predicted) != expected {
+				t.Errorf("size %d: %d predicted holders and error %v, expected %d", size, len(peers.Predicted), err, expected)
+			}
 		}
 	})
 }
