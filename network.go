@@ -53,9 +53,9 @@ func SurveyNetwork(ctx context.Context, network *Network, options ClientOptions)
 const ShardCount = voter.ShardCount
 
 // NetworkRepairOptions configures [Client.RepairNetwork]. Publisher is required, also in an open
-// network. All also adds missing marks to the healthy shards. AssumeStopped states that the voters
-// that do not answer are stopped, and not merely cut off. Confirm, if set, gets the plan before
-// anything is changed, and its error ends the repair.
+// network. All also adds missing marks to the healthy shards. Shards, unless empty, has the only ones
+// to repair. AssumeStopped states that the voters that do not answer are stopped, and not merely cut
+// off. Confirm, if set, gets the plan before anything is changed, and its error ends the repair.
 type NetworkRepairOptions = voter.RepairOptions
 
 // NetworkRepairReport has the NodeCount, UpgradedNodeCount, Shards, UnresponsiveVoters,

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -164,4 +165,25 @@ func TestRepairMarksAFirstReleaseRecordWithFewHolders(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRepairCanBeDividedByShards(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 6, nil)
+		contents := saveSmallChunks(cluster, cluster.AddClient(nodetest.Options{}), 12)
+		restartAsUpgraded(t, cluster, cluster.Nodes)
+		var markCount int
+		for _, shards := range [][]int{{0, 1, 2, 5, 7, 8, 9, 15}, {3, 4, 6, 10, 11, 12, 13, 14}} {
+			options := voter.RepairOptions{Publisher: cluster.Publisher, AssumeStopped: true, Shards: shards}
+			report, err := cluster.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), options)
+			if err != nil || !slices.Equal(report.Shards, shards) {
+				t.Fatalf("the repair of the shards %v gave %+v and error %v", shards, report, err)
+			}
+			markCount += report.MarkCount
+		}
+		if markCount != len(contents) {
+			t.Errorf("the repairs wrote %d marks, expected %d", markCount, len(contents))
+		}
+		assertFullyAvailable(t, cluster)
+	})
 }

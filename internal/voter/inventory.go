@@ -12,14 +12,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 const (
 	inventoryPageLength = 1 << 14
-	// maxInventoryPageCount bounds the marks that one node supplies, to 8 million.
-	maxInventoryPageCount = 512
+	// maxInventoryPageCount bounds the keys that one node supplies to 134 million, which are 560 TB of chunks.
+	maxInventoryPageCount = 8192
+	// inventoryAttemptCount applies to each page.
 	inventoryAttemptCount = 3
 	inventoryConcurrency  = 32
 	// reliableNodeCount is how many of a lookup's results are taken to be the closest live nodes.
@@ -100,8 +102,10 @@ func (r *shardRepair) needsUnauthorizedRecords() bool {
 func (s *Service) collectMarks(ctx context.Context, repairs []*shardRepair, nodeCount int) error {
 	var byShard [ShardCount]*shardRepair
 	header := wire.VoterCall{RecoveredShards: math.MaxUint16, OmitsUnauthorized: true}
+	var region keyspace.Set
 	for _, r := range repairs {
 		byShard[r.index] = r
+		region = region.Append(keyspace.NewPrefix(uint64(r.index)<<60, 4))
 		header.OmitsUnauthorized = header.OmitsUnauthorized && !r.needsUnauthorizedRecords()
 	}
 	var isFull atomic.Bool
@@ -120,11 +124,15 @@ func (s *Service) collectMarks(ctx context.Context, repairs []*shardRepair, node
 	inventories.SetLimit(inventoryConcurrency)
 	for _, node := range repairs[0].census.listTargets(hasAnswered) {
 		inventories.Go(func() error {
-			for range inventoryAttemptCount {
-				if s.readInventory(ctx, node, header, addMarks) == nil {
-					inventoryCount.Add(1)
-					break
-				}
+			fetchPage := func(keys keyspace.Range) (page []position, err error) {
+				query := header
+				query.InventoryStart = &keys.First
+				query.InventoryLast = &keys.Last
+				err = s.call(ctx, node, pageTimeout, query, nil, &page)
+				return page, err
+			}
+			if readInventory(region, fetchPage, addMarks) == nil {
+				inventoryCount.Add(1)
 			}
 			return context.Cause(ctx)
 		})
@@ -138,18 +146,27 @@ func (s *Service) collectMarks(ctx context.Context, repairs []*shardRepair, node
 	return checkCoverage(int(inventoryCount.Load()), nodeCount)
 }
 
-func (s *Service) readInventory(ctx context.Context, node peer, header wire.VoterCall, addMarks func([]position) error) error {
-	var start uint64
-	header.InventoryStart = &start
-	for range maxInventoryPageCount {
-		var page []position
-		if err := s.call(ctx, node, pageTimeout, header, nil, &page); err != nil {
+// readInventory passes the positions that one node has in region to addMarks. A page may go beyond the range that it was asked for.
+func readInventory(region keyspace.Set, fetchPage func(keyspace.Range) ([]position, error), addMarks func([]position) error) error {
+	for pageCount := 0; len(region) > 0; pageCount++ {
+		if pageCount == maxInventoryPageCount {
+			return fmt.Errorf("the inventory has more than %d pages", maxInventoryPageCount)
+		}
+		page, err := fetchPage(region[0])
+		for attempt := 1; err != nil && attempt < inventoryAttemptCount; attempt++ {
+			page, err = fetchPage(region[0])
+		}
+		if err == nil {
+			err = addMarks(page)
+		}
+		if err != nil {
 			return err
 		}
-		if err := addMarks(page); err != nil || len(page) < inventoryPageLength || page[len(page)-1] == math.MaxUint64 {
-			return err
+		covered := region[0]
+		if len(page) >= inventoryPageLength {
+			covered.Last = max(uint64(page[len(page)-1]), covered.First)
 		}
-		start = uint64(page[len(page)-1]) + 1
+		region = region.Subtract(keyspace.Set{covered})
 	}
-	return fmt.Errorf("the inventory has more than %d pages", maxInventoryPageCount)
+	return nil
 }

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -21,5 +22,9 @@ type InventoryQuery struct {
 func (s *Service) answerInventory(header *wire.VoterCall, reject func()) ([]uint64, error) {
 	rejection := time.AfterFunc(inventoryTimeout, reject)
 	defer rejection.Stop()
-	return s.config.Storage.ListPositions(InventoryQuery{Start: *header.InventoryStart, Limit: inventoryPageLength, OmitsUnauthorized: header.OmitsUnauthorized})
+	positions, err := s.config.Storage.ListPositions(InventoryQuery{Start: *header.InventoryStart, Limit: inventoryPageLength, OmitsUnauthorized: header.OmitsUnauthorized})
+	if last := header.InventoryLast; last != nil {
+		positions = slices.DeleteFunc(positions, func(position uint64) bool { return position > *last })
+	}
+	return positions, err
 }

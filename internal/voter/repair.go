@@ -21,6 +21,8 @@ type RepairOptions struct {
 	Publisher *identity.Publisher
 	// All also adds missing marks to the healthy shards, which keep their lists.
 	All bool
+	// Shards, unless empty, has the only shards to examine and repair. Several machines can so divide a repair.
+	Shards []int
 	// AssumeStopped states that the voters that do not answer are stopped, and not merely cut off, and
 	// gives up the marks that only they have. It covers the voters that earlier repairs have replaced.
 	AssumeStopped bool
@@ -66,6 +68,9 @@ func deriveCallerStatement(key identity.PublicKey) chunk.Key {
 // Repair replaces the lists of the shards that refuse writes or cannot deny. An interrupted repair
 // is safe, and has to be repeated.
 func (s *Service) Repair(ctx context.Context, options RepairOptions) (report RepairReport, err error) {
+	if index := slices.IndexFunc(options.Shards, func(shard int) bool { return shard < 0 || shard >= ShardCount }); index >= 0 {
+		return report, fmt.Errorf("shard %d does not exist, expected 0 to %d", options.Shards[index], ShardCount-1)
+	}
 	networkID, statement := s.config.Network.ID, deriveCallerStatement(s.machine.key)
 	session := &repairSession{authorization: options.Publisher.Authorize(networkID, statement), calls: semaphore.NewWeighted(maxRepairCallCount)}
 	if err := s.config.Authorizer.VerifyPublisher(statement, session.authorization); err != nil {
@@ -115,7 +120,9 @@ func (s *Service) planRepair(ctx context.Context, options RepairOptions) (repair
 		return nil, report, fmt.Errorf("list the nodes: %w", err)
 	}
 	for index := range uint8(ShardCount) {
-		repairs = append(repairs, newShardRepair(&s.machine, index, options.AssumeStopped))
+		if len(options.Shards) == 0 || slices.Contains(options.Shards, int(index)) {
+			repairs = append(repairs, newShardRepair(&s.machine, index, options.AssumeStopped))
+		}
 	}
 	earlierRefusal := s.refusal.Load()
 	if err := s.runRepairStep(ctx, repairs, func(r *shardRepair, t *task) error { return r.survey(t, nodes) }); err != nil {

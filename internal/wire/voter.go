@@ -21,6 +21,8 @@ type VoterCall struct {
 	RecoveredShards uint16 `cbor:"3,keyasint,omitempty"`
 	// OmitsUnauthorized leaves out the provider records that one peer can have made up.
 	OmitsUnauthorized bool `cbor:"4,keyasint,omitempty"`
+	// InventoryLast, if set, is the last position that is needed. Release a5fea08 ignores it.
+	InventoryLast *uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // VoterReply has a CBOR array as its body: one ShardAnswer for each request, or ascending positions.
