@@ -67,14 +67,20 @@ func (d *Directory) ReadAuthorization(entry Entry) (identity.Authorization, erro
 
 // Read verifies every byte of the file. It bypasses the handle cache, so it also notices a file
 // that was deleted or replaced, and a scrub does not displace the handles of popular chunks.
-func (d *Directory) Read(entry Entry) (Contents, error) {
+func (d *Directory) Read(entry Entry) (Contents, error) { return d.ReadInto(entry, new([]byte)) }
+
+// ReadInto is Read whose Data uses the memory of *buffer, which it replaces if that is too small.
+func (d *Directory) ReadInto(entry Entry, buffer *[]byte) (Contents, error) {
 	file, err := d.open(entry)
 	if err != nil {
 		return Contents{}, err
 	}
 	defer file.Close()
 	size := int(entry.Size)
-	image := make([]byte, getFileSize(size))
+	if cap(*buffer) < getFileSize(size) {
+		*buffer = make([]byte, getFileSize(size))
+	}
+	image := (*buffer)[:getFileSize(size)]
 	if err := readFull(file, image, 0); err != nil {
 		return Contents{}, err
 	}

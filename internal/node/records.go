@@ -30,7 +30,9 @@ func (n *Node) openProviders(budget diskBudget) (err error) {
 	absenceTimeout := config.Repair.WithDefaults().AbsenceTimeout
 	n.providers, err = provider.Open(provider.Config{
 		FS: config.FS, Directory: n.getPath(RecordsDirectoryName), CheckParent: n.store.GetDiskError,
-		Limit: budget.recordLimit, MaxBytes: budget.tableBytes, Logger: config.Logger,
+		// Other tables have the same records, so the chunks get the disk first.
+		LoadAfter: n.store.Indexed(),
+		Limit:     budget.recordLimit, MaxBytes: budget.tableBytes, Logger: config.Logger,
 		IsAuthorized: func(publisher identity.PublicKey) bool {
 			return config.Network.Open || publisher != identity.PublicKey{} && !n.authorizer.IsRevoked(publisher)
 		},

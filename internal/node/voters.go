@@ -57,7 +57,8 @@ func (n *Node) getVoterRole() voter.Role {
 }
 
 func (n *Node) hasData() bool {
-	return n.store.GetUsage().ChunkCount > 0 || n.store.GetIndexError() != nil || n.providers.CountRecords() > 0
+	isLoading := n.store.GetIndexError() != nil || !n.providers.IsLoaded()
+	return isLoading || n.store.GetUsage().ChunkCount > 0 || n.providers.CountRecords() > 0
 }
 
 // listKeyPositions returns the positions of the node's chunks and provider records that query selects.

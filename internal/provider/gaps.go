@@ -53,6 +53,9 @@ func coarsenGaps(gaps keyspace.Set) keyspace.Set {
 
 // GetGaps returns the keys whose records may be only on farther nodes. It does no I/O.
 func (t *Table) GetGaps() keyspace.Set {
+	if !t.IsLoaded() {
+		return keyspace.Set{keyspace.All}
+	}
 	t.gaps.mu.Lock()
 	defer t.gaps.mu.Unlock()
 	return t.gaps.all
@@ -157,6 +160,8 @@ func (t *Table) restoreGaps() {
 		_ = t.config.FS.Remove(probePath) // The next Open removes temporary files too.
 	}
 	if t.gaps.hasMarker.Load() || isUnwritable(err) {
+		t.gaps.mu.Lock()
+		defer t.gaps.mu.Unlock()
 		t.gaps.all = keyspace.Set{keyspace.All}
 	}
 }

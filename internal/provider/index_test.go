@@ -4,9 +4,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/lab/diskem"
 )
 
 // openSplitTable returns a table of keyCount keys in over 10 files.
@@ -70,4 +73,26 @@ func TestWindowsAreSmallAndCoverTheRegion(t *testing.T) {
 	if !covered.Covers(region) {
 		t.Errorf("the windows cover only %v", covered)
 	}
+}
+
+func TestSlowTableOpensEarlyAndProvesNothingUntilItIsLoaded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		written := openSplitTable(t, 600)
+		_ = written.Close()
+		slowDisk, err := diskem.Open(diskem.Config{SkipHostSync: true, Conditions: diskem.Conditions{SeekTime: time.Second}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		startTime := time.Now()
+		table, _ := Open(Config{FS: slowDisk, Directory: written.config.Directory})
+		defer table.Close()
+		table.SetRefusing(false)
+		scanErr := table.Scan(keyspace.Set{keyspace.All}, func(*IndexEntry) bool { return true })
+		if elapsed := time.Since(startTime); elapsed > loadTimeout || scanErr == nil || !table.GetGaps().Covers(keyspace.Set{keyspace.All}) {
+			t.Errorf("after %v, a scan gave error %v and the gaps are %v; expected an error and all keys", elapsed, scanErr, table.GetGaps())
+		}
+		if err := table.Add(makeGroup(600, 0, 5)); err != nil || !table.IsLoaded() || table.CountRecords() != 601*5 || len(table.GetGaps()) > 0 {
+			t.Errorf("a write gave error %v, %d records and the gaps %v; expected all 3005 and none", err, table.CountRecords(), table.GetGaps())
+		}
+	})
 }

@@ -5,6 +5,7 @@ package provider
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -24,6 +25,9 @@ const (
 	DefaultLimit = 8_000_000
 	// writeErrorTTL is how long a failed write is reported if no other write follows.
 	writeErrorTTL = time.Minute
+	// loadTimeout is how long Open waits for the files. A hard disk needs 25 s for 5 million records.
+	loadTimeout  = 3 * time.Second
+	maxLoadDelay = 20 * time.Second
 )
 
 var (
@@ -31,6 +35,8 @@ var (
 	ErrFull = errors.New("provider table is full")
 	// ErrClosed means that Close was called.
 	ErrClosed = errors.New("provider table is closed")
+
+	errLoading = errors.New("the provider table is still being read")
 )
 
 // Config holds the parameters of Open. Only Directory is required.
@@ -39,6 +45,8 @@ type Config struct {
 	// Directory is created by the first write, if CheckParent is nil or returns nil.
 	Directory   string
 	CheckParent func() error
+	// LoadAfter, if not nil, delays the reading of the files until it is closed, by at most maxLoadDelay.
+	LoadAfter <-chan struct{}
 	// Limit is the largest number of receipts. 0 means DefaultLimit. Authorized keys may exceed it by
 	// what the other records occupy.
 	Limit int
@@ -86,6 +94,7 @@ type Table struct {
 	updates  chan *update
 	stop     chan struct{}
 	stopped  chan struct{}
+	loaded   chan struct{}
 	stopOnce sync.Once
 
 	// The I/O goroutine owns the rest.
@@ -98,7 +107,7 @@ type Table struct {
 }
 
 // Open reads the table. It fails only for an invalid config: files that are unreadable now are read
-// later, and nothing has to be writable.
+// later, and nothing has to be writable. Until IsLoaded, a large table is empty, fails scans, and delays changes.
 func Open(config Config) (*Table, error) {
 	if config.Limit < 0 {
 		return nil, fmt.Errorf("provider record limit %d is negative", config.Limit)
@@ -118,10 +127,33 @@ func Open(config Config) (*Table, error) {
 	t := &Table{config: config, tasks: make(chan func()), updates: make(chan *update), stop: make(chan struct{}), stopped: make(chan struct{})}
 	t.usage = newUsage(&t.config)
 	t.next.index.shards = []*shard{{}}
-	t.recoverFiles()
-	t.restoreGaps()
+	t.loaded = make(chan struct{})
+	t.current.Store(&published{index: Index{shards: t.next.index.shards, err: errLoading}})
 	go t.runIO()
+	select {
+	case <-t.loaded:
+	case <-time.After(loadTimeout):
+	}
 	return t, nil
+}
+
+// IsLoaded reports whether the table has tried to read all its files. It does no I/O.
+func (t *Table) IsLoaded() bool {
+	select {
+	case <-t.loaded:
+		return true
+	default:
+		return false
+	}
+}
+
+// WaitUntilLoaded returns IsLoaded once that is true, or ctx ends.
+func (t *Table) WaitUntilLoaded(ctx context.Context) bool {
+	select {
+	case <-t.loaded:
+	case <-ctx.Done():
+	}
+	return t.IsLoaded()
 }
 
 // Close waits for the I/O in progress. The table keeps no file open, so it never fails.
@@ -195,5 +227,7 @@ func (t *Table) ReadGroups(keys []chunk.Key) (groups []Group, err error) {
 // progress, so the index then has all that was ever acknowledged.
 func (t *Table) SetRefusing(isRefusing bool) {
 	t.isRefusing.Store(isRefusing)
-	_ = t.runTask(func() error { return nil }) // A closed table commits nothing either.
+	if t.IsLoaded() {
+		_ = t.runTask(func() error { return nil }) // A closed table commits nothing either.
+	}
 }

@@ -22,6 +22,17 @@ type update struct {
 
 func (t *Table) runIO() {
 	defer close(t.stopped)
+	if t.config.LoadAfter != nil {
+		select {
+		case <-t.config.LoadAfter:
+		case <-time.After(maxLoadDelay):
+		case <-t.stop:
+			return
+		}
+	}
+	t.recoverFiles()
+	t.restoreGaps()
+	close(t.loaded)
 	var retryDue <-chan time.Time
 	for {
 		if retryDue == nil && t.next.index.err != nil {

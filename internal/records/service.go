@@ -96,6 +96,9 @@ func New(config Config) *Service {
 
 // Run maintains the records until ctx ends.
 func (s *Service) Run(ctx context.Context) {
+	if !s.Table.WaitUntilLoaded(ctx) {
+		return
+	}
 	if err := s.Table.ImportLegacy(ctx, s.LegacyPath); err != nil && ctx.Err() == nil {
 		s.Logger.Warn("cannot import provider records; they will be copied from neighbors", "file", s.LegacyPath, "error", err)
 	}

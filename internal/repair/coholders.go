@@ -61,7 +61,12 @@ type coholderIndex struct {
 	// isStored is called under mu. The store drops a chunk before removeChunk is called.
 	isStored func(position uint64) bool
 
-	mu      sync.Mutex
+	mu sync.Mutex
+	indexContents
+}
+
+// indexContents is the part of a coholderIndex that its mutex guards.
+type indexContents struct {
 	entries entryList
 	// Only compactIndex releases a number, so numbers are stable between its calls.
 	nodes       []indexedNode
@@ -76,7 +81,14 @@ type coholderIndex struct {
 }
 
 func newCoholderIndex(isStored func(position uint64) bool) *coholderIndex {
-	return &coholderIndex{isStored: isStored, numbers: make(map[identity.PublicKey]nodeNumber)}
+	return &coholderIndex{isStored: isStored, indexContents: indexContents{numbers: make(map[identity.PublicKey]nodeNumber)}}
+}
+
+// replaceContents takes over loaded, which nothing else uses.
+func (x *coholderIndex) replaceContents(loaded *coholderIndex) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.indexContents = loaded.indexContents
 }
 
 // storeEntryLocked replaces the entry of the same position. An empty one is deleted.
@@ -333,7 +345,7 @@ func (x *coholderIndex) compactIndex(hasDeparted func(identity.PublicKey) bool) 
 			return slices.DeleteFunc(nodes, func(node identity.PublicKey) bool { return departed[node] })
 		})
 	}
-	x.removeUnstoredChunks(defaultSweepLength)
+	x.removeUnstoredChunks()
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for index, node := range x.nodes {
@@ -345,8 +357,9 @@ func (x *coholderIndex) compactIndex(hasDeparted func(identity.PublicKey) bool) 
 	}
 }
 
-// removeUnstoredChunks checks up to limit entries, from where its last call has stopped. Calls must not overlap.
-func (x *coholderIndex) removeUnstoredChunks(limit int) {
+// removeUnstoredChunks checks the next entries, from where its last call has stopped. Calls must not overlap.
+func (x *coholderIndex) removeUnstoredChunks() {
+	limit := defaultSweepLength
 	for entry := range x.iterateEntries(x.checkedPosition, nil) {
 		if limit == 0 {
 			x.checkedPosition = entry.position

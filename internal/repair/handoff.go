@@ -78,7 +78,7 @@ func (p *handoffPass) recordResult(size int, err error) {
 	p.pendingBytes -= int64(size)
 	if err != nil {
 		p.lastErr = err
-		// Denylisted chunks accumulate at the start of the key order, where they would end every pass.
+		// Denylisted chunks accumulate at the start of the order, where they would end every pass.
 		if !upload.IsDenylistRefusal(err) {
 			p.failureCount++
 		}
@@ -91,7 +91,8 @@ func (p *handoffPass) recordResult(size int, err error) {
 func (s *Service) runHandoffPass(ctx context.Context, targetBytes int64) *handoffPass {
 	pass, buffers := new(handoffPass), semaphore.NewWeighted(maxHandoffBytes)
 	var group sync.WaitGroup
-	for key := range s.Store.IterateKeys(chunk.Key{}) {
+	for location := range s.Store.IterateLocations(store.Location{}) {
+		key := location.Key
 		size, _ := s.Store.GetSize(key)
 		weight := int64(max(size, minHandoffBytes))
 		if buffers.Acquire(ctx, weight) != nil || !s.Endpoint.Throttle.Wait(ctx, 0) {

@@ -45,10 +45,16 @@ type massLossDetector struct {
 // newMassLossDetector takes the co-holders of an earlier run.
 func newMassLossDetector(policy Policy, earlierHolders []identity.PublicKey) *massLossDetector {
 	d := &massLossDetector{policy: policy, holders: make(map[provider.HolderTag]watchState)}
-	for _, key := range earlierHolders {
+	d.addEarlierHolders(earlierHolders)
+	return d
+}
+
+func (d *massLossDetector) addEarlierHolders(keys []identity.PublicKey) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, key := range keys {
 		d.holders[provider.GetHolderTag(key)] = unobserved
 	}
-	return d
 }
 
 // forgetObservations follows a time in which this node could not watch. The ordinary departures of that time

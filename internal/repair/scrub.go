@@ -32,7 +32,7 @@ func (s *scrubber) runPasses(ctx context.Context) {
 		for location := range s.store.IterateLocations(*s.cursor.Load()) {
 			s.cursor.Store(&location)
 			startTime := time.Now()
-			if _, _, err := s.store.Read(location.Key); err != nil {
+			if err := s.store.Scrub(location.Key); err != nil {
 				s.logger.Debug("scrub failed", "key", location.Key, "error", err)
 			}
 			s.readCount.Add(1)

@@ -6,7 +6,6 @@ package repair
 import (
 	"context"
 	"log/slog"
-	"math"
 	"math/big"
 	"math/rand/v2"
 	"sync"
@@ -108,8 +107,8 @@ type Service struct {
 	// copying has the keys of the chunks that workers are sending.
 	copying sync.Map
 	marks   *markWriter
-	// hasUncheckedCoholders means that coholders was loaded before the store knew all its chunks.
-	hasUncheckedCoholders bool
+	// hasCoholders means that coholders has been loaded, which needs the store's complete index.
+	hasCoholders atomic.Bool
 
 	rewriterMutex   sync.Mutex // Makes each update of rewriters atomic.
 	rewriters       *lru.Cache[chunk.Key, rewriterList]
@@ -130,11 +129,9 @@ func New(config Config, dependencies Dependencies) *Service {
 	}
 	s.presence = newPresenceTracker(s.config)
 	s.coholders = newCoholderIndex(func(position uint64) bool {
-		isComplete := s.Store.GetIndexError() == nil
 		_, isStored := s.Store.FindKey(position)
-		return isStored || !isComplete
+		return isStored
 	})
-	s.hasUncheckedCoholders = s.Store.GetIndexError() != nil
 	s.queue = newQueue()
 	s.budget = newBudget(s.getRate)
 	s.refusals, _ = lru.New[chunk.Key, refusal](maxDelayedChunks) // Only a size below 1 is an error.
@@ -149,12 +146,13 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.drain.configuredQuota = s.Store.GetUsage().Quota
 	s.scrubber = &scrubber{store: s.Store, interval: s.config.ScrubInterval, logger: s.Logger, waitForTurn: s.Endpoint.Throttle.Wait}
 	s.scrubber.cursor.Store(new(store.Location))
-	if err := s.loadState(); err != nil {
-		s.Logger.Warn("relearning the state of repair", "error", err)
-	}
+	s.loadTimers()
 	s.createWatcher()
 	s.policy = s.config.GetPolicy()
-	s.massLosses = newMassLossDetector(s.policy, s.coholders.listAll())
+	s.massLosses = newMassLossDetector(s.policy, nil)
+	if s.Store.GetIndexError() == nil {
+		s.loadCoholders()
+	}
 	rpc.Handle(s.Endpoint, s.handleRepair)
 	return s
 }
@@ -164,8 +162,11 @@ func (s *Service) Run(ctx context.Context) {
 	if !s.Store.WaitForIndex(ctx) {
 		return
 	}
-	if s.hasUncheckedCoholders {
-		s.coholders.removeUnstoredChunks(math.MaxInt)
+	if !s.hasCoholders.Load() {
+		s.loadCoholders()
+	}
+	if !s.Table.WaitUntilLoaded(ctx) {
+		return
 	}
 	var group sync.WaitGroup
 	for _, run := range []func(context.Context){

@@ -102,36 +102,39 @@ func (f stateFile) write(format byte, encode func(payload io.Writer) error) erro
 	return f.fs.SyncDirectory(filepath.Dir(f.path))
 }
 
-// loadState must precede any concurrent use of s.
-func (s *Service) loadState() error {
+func (s *Service) loadTimers() {
 	var timers savedTimers
-	timersErr := s.getStateFile(timersFileName).read(func(format byte, payload *bufio.Reader) error {
+	err := s.getStateFile(timersFileName).read(func(format byte, payload *bufio.Reader) error {
 		if format != timersFormat {
 			return fmt.Errorf("format %d is not supported", format)
 		}
 		return cbor.NewDecoder(payload).Decode(&timers)
 	})
-	if timersErr == nil {
-		s.restoreTimers(timers)
+	if err != nil {
+		s.Logger.Warn("restarting the timers of repair", "error", err)
+		return
 	}
-	index := s.coholders
-	indexErr := s.getStateFile(coholdersFileName).read(func(format byte, payload *bufio.Reader) (err error) {
-		index, err = decodeCoholders(format, payload, s.coholders.isStored)
-		return err
-	})
-	if indexErr == nil {
-		s.coholders = index
-	}
-	return errors.Join(timersErr, indexErr)
-}
-
-func (s *Service) restoreTimers(timers savedTimers) {
 	s.scrubber.cursor.Store(&store.Location{Part: timers.ScrubbedPart, Key: timers.ScrubbedKey})
 	for key, seconds := range timers.AbsentSeconds {
 		s.presence.restoreAbsence(key, time.Duration(seconds)*time.Second)
 	}
 	for key, address := range timers.Addresses {
 		s.presence.restoreAddress(key, address)
+	}
+}
+
+func (s *Service) loadCoholders() {
+	defer s.hasCoholders.Store(true)
+	var loaded *coholderIndex
+	err := s.getStateFile(coholdersFileName).read(func(format byte, payload *bufio.Reader) (err error) {
+		loaded, err = decodeCoholders(format, payload, s.coholders.isStored)
+		return err
+	})
+	if err != nil {
+		s.Logger.Warn("relearning the co-holders", "error", err)
+	} else if loaded != nil {
+		s.coholders.replaceContents(loaded)
+		s.massLosses.addEarlierHolders(s.coholders.listAll())
 	}
 }
 

@@ -59,7 +59,6 @@ type watcher struct {
 // alert asks receiver to probe suspect. successor is zero, or the node that has taken the address of suspect.
 type alert struct{ receiver, suspect, successor identity.PublicKey }
 
-// createWatcher follows loadState, which replaces the index.
 func (s *Service) createWatcher() {
 	s.shortages = newShortageReporter(s)
 	s.watcher = &watcher{

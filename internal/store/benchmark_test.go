@@ -1,15 +1,16 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
 	"testing"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/chunkfile"
 )
 
 // BenchmarkReadBlocks reads random ranges from the page cache. With 512 chunks, seven of eight reads
@@ -38,6 +39,16 @@ func BenchmarkReadBlocks(b *testing.B) {
 	}
 }
 
+func BenchmarkScrub(b *testing.B) {
+	s, c := openStore(b, Config{Directory: b.TempDir(), Quota: 1 << 40}), generateChunk(1, chunk.MaxSize)
+	expectError(b, commitChunk(s, c), nil)
+	b.SetBytes(chunk.MaxSize)
+	b.ReportAllocs()
+	for b.Loop() {
+		expectError(b, s.Scrub(c.key), nil)
+	}
+}
+
 func BenchmarkCommit(b *testing.B) {
 	for _, size := range []int{1 << 10, chunk.MaxSize} {
 		b.Run(fmt.Sprintf("KiB=%d", size>>10), func(b *testing.B) {
@@ -60,7 +71,7 @@ func BenchmarkCreate(b *testing.B) {
 	}
 }
 
-// BenchmarkOpen uses empty files, because Open reads only their names.
+// BenchmarkOpen has saved listings without their files, which Open does not look at.
 func BenchmarkOpen(b *testing.B) {
 	measureHeap := func() float64 {
 		var stats runtime.MemStats
@@ -68,22 +79,37 @@ func BenchmarkOpen(b *testing.B) {
 		runtime.ReadMemStats(&stats)
 		return float64(stats.HeapAlloc)
 	}
-	for _, chunkCount := range []int{15_000, 1_000_000} {
-		b.Run(fmt.Sprintf("chunks=%d", chunkCount), func(b *testing.B) {
+	for _, partCount := range []int{1, 153} {
+		b.Run(fmt.Sprintf("chunks=%d", partCount*defaultPartSize), func(b *testing.B) {
 			config := Config{Directory: b.TempDir()}
-			expectError(b, openStore(b, config).Close(), nil)
-			for index := range chunkCount {
-				name := chunk.Sum([]byte(strconv.Itoa(index))).String() + "-4194304"
-				expectError(b, os.WriteFile(filepath.Join(config.Directory, chunksName, name), nil, 0o600), nil)
+			s := openStore(b, config)
+			expectError(b, errors.Join(s.Close(), s.files.CreatePart(chunkfile.Part(partCount+1))), nil)
+			for part := range chunkfile.Part(partCount) {
+				saveRandomListing(b, s.files, part+1)
 			}
 			heapBefore := measureHeap()
-			var s *Store
 			for b.Loop() {
 				s, _ = Open(config)
+				s.WaitForIndex(b.Context())
 				expectError(b, s.Close(), nil)
 			}
 			b.ReportMetric((measureHeap()-heapBefore)/float64(s.GetUsage().ChunkCount), "heap-B/chunk")
 			runtime.KeepAlive(s)
 		})
 	}
+}
+
+func saveRandomListing(b *testing.B, files *chunkfile.Directory, part chunkfile.Part) {
+	expectError(b, files.CreatePart(part), nil)
+	version, err := files.GetVersion(part)
+	expectError(b, err, nil)
+	random := rand.NewChaCha8([32]byte{byte(part)})
+	expectError(b, files.SaveListing(part, version, func(add func(chunkfile.File)) error {
+		for range defaultPartSize {
+			entry := chunkfile.Entry{Size: chunk.MaxSize}
+			_, _ = random.Read(entry.Key[:])
+			add(chunkfile.File{Entry: entry})
+		}
+		return nil
+	}), nil)
 }

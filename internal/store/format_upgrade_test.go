@@ -51,6 +51,19 @@ func TestOpenUpgradesBothMarkers(t *testing.T) {
 	}
 }
 
+func TestOpenUpgradesMarkersOfDifferentEarlierFormats(t *testing.T) {
+	config, _ := newConfig(t)
+	c := generateChunk(1, 100)
+	closed := createFirstFormatStore(t, config, c, outerMarkerName)
+	expectError(t, os.WriteFile(closed.getPath(innerMarkerName), fmt.Appendf(nil, "format = 2\nid = %d\n", firstFormatID+1), 0o600), nil)
+	s := openStore(t, config)
+	expectMarkerFormat(t, s, format)
+	expectStored(t, s, c)
+	if s.id != closed.id {
+		t.Errorf("the store has ID %d, expected %d", s.id, closed.id)
+	}
+}
+
 func TestNoFileIsWrittenBeforeTheMarkersAreUpgraded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config, hooked := newHookConfig(t)

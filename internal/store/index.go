@@ -70,6 +70,24 @@ func (x *index) set(stored replica) {
 	} else if stored.condition == durable && len(x.addedKeys) < maxAddedKeys {
 		x.addedKeys = append(x.addedKeys, stored.Key)
 	}
+	x.countLocked(stored)
+}
+
+// addBatch adds the replicas of batch whose keys are new, and calls visit with each of batch. visit runs with the lock held.
+func (x *index) addBatch(batch []packedReplica, visit func(stored replica, isAdded bool)) {
+	slices.SortFunc(batch, func(a, b packedReplica) int { return compareKeys(&a.key, &b.key) })
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.replicas.merge(batch, func(packed *packedReplica, isNew bool) {
+		stored := packed.unpack()
+		if isNew {
+			x.countLocked(stored)
+		}
+		visit(stored, isNew)
+	})
+}
+
+func (x *index) countLocked(stored replica) {
 	x.partSizes[stored.Part]++
 	if stored.condition == damaged {
 		x.damagedKeys[stored.Key] = struct{}{}

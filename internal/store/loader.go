@@ -13,8 +13,12 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunkfile"
 )
 
-// loadTimeout is how long Open waits for the index. After that, the store serves the chunks that it has found so far.
-const loadTimeout = 10 * time.Second
+const (
+	// loadTimeout is how long Open waits for the index. After that, the store serves the chunks that it has found so far.
+	loadTimeout = 10 * time.Second
+	// maxBatchLength replicas of saved listings, which take 10 MB, are added to the index at once.
+	maxBatchLength = 256 << 10
+)
 
 var errIndexIncomplete = fmt.Errorf("%w: its files are still being listed", ErrUnavailable)
 
@@ -28,6 +32,9 @@ func (s *Store) GetIndexError() error {
 		return errIndexIncomplete
 	}
 }
+
+// Indexed is closed once GetIndexError is nil.
+func (s *Store) Indexed() <-chan struct{} { return s.indexed }
 
 // WaitForIndex returns true once GetIndexError is nil, and false if ctx ends before.
 func (s *Store) WaitForIndex(ctx context.Context) bool {
@@ -47,7 +54,8 @@ type loader struct {
 	// unlistedParts need a listing, and are in descending order.
 	unlistedParts  []chunkfile.Part
 	hasProvisional bool
-	// otherFiles are the markers and partial writes of the part that is being loaded.
+	batch          []packedReplica
+	// otherFiles are the markers and partial writes that wait for their replicas.
 	otherFiles []chunkfile.File
 }
 
@@ -63,20 +71,55 @@ func (l *loader) loadSavedListings(ctx context.Context, parts []chunkfile.Part) 
 		}
 		version, versionErr := files.GetVersion(part)
 		savedVersion, err := reader.Read(part, func(file chunkfile.File, savedVersion chunkfile.Version) {
-			if versionErr == nil && savedVersion == version {
-				l.addFile(file)
-			} else if file.Kind == chunkfile.Replica {
-				l.addProvisional(file.Entry)
-			}
+			l.addSavedFile(file, versionErr == nil && savedVersion == version)
 		})
 		if versionErr == nil && err == nil && savedVersion == version {
 			l.versions[part] = version
-			l.applyOtherFiles()
 		} else {
 			l.store.config.Logger.Debug("a directory of chunks has no valid saved listing", "part", part, "error", errors.Join(versionErr, err))
 			l.unlistedParts = append(l.unlistedParts, part)
-			l.otherFiles = nil
+			l.otherFiles = slices.DeleteFunc(l.otherFiles, func(file chunkfile.File) bool { return file.Part == part })
 		}
+	}
+	l.addBatch()
+	l.batch = nil
+	l.applyOtherFiles()
+}
+
+func (l *loader) addSavedFile(file chunkfile.File, isValid bool) {
+	if file.Kind != chunkfile.Replica {
+		if isValid {
+			l.addFile(file)
+		}
+		return
+	}
+	stored := replica{Entry: file.Entry, isRetired: file.Retired}
+	if !isValid {
+		stored.condition = provisional
+		l.hasProvisional = true
+	}
+	l.batch = append(l.batch, packReplica(stored))
+	if len(l.batch) == maxBatchLength {
+		l.addBatch()
+	}
+}
+
+func (l *loader) addBatch() {
+	var addedBytes int64
+	var conflicts []chunkfile.Entry
+	l.store.index.addBatch(l.batch, func(stored replica, isAdded bool) {
+		switch {
+		case stored.condition == provisional:
+		case isAdded:
+			addedBytes += chunkfile.GetFootprint(int(stored.Size))
+		default:
+			conflicts = append(conflicts, stored.Entry)
+		}
+	})
+	l.batch = l.batch[:0]
+	l.store.space.adjust(addedBytes, 0)
+	for _, entry := range conflicts {
+		l.addFile(chunkfile.File{Entry: entry})
 	}
 }
 
@@ -118,13 +161,6 @@ func (l *loader) checkMounted() error {
 		return l.store.newUnavailableError(err)
 	}
 	return nil
-}
-
-func (l *loader) addProvisional(entry chunkfile.Entry) {
-	if _, isStored := l.store.index.get(entry.Key); !isStored {
-		l.store.index.set(replica{Entry: entry, isRetired: entry.Retired, condition: provisional})
-		l.hasProvisional = true
-	}
 }
 
 // addFile may be called again with the same file.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
@@ -26,10 +27,22 @@ func (s *Store) ReadHashes(key chunk.Key) ([]byte, error) {
 }
 
 // Read returns a whole chunk and its authorization, which is nil if damage has destroyed it. It
-// verifies all of the file, so it also serves as the scrub of one chunk.
+// verifies all of the file.
 func (s *Store) Read(key chunk.Key) ([]byte, identity.Authorization, error) {
 	contents, err := readPart(s, key, s.files.Read, func(contents chunkfile.Contents) (chunkfile.Contents, error) { return contents, nil })
 	return contents.Data, contents.Authorization, err
+}
+
+// scrubBuffers spares the collector the 8 MB/s that the scrub of a large node reads.
+var scrubBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Scrub is Read for a caller that needs only the verification.
+func (s *Store) Scrub(key chunk.Key) error {
+	buffer := scrubBuffers.Get().(*[]byte)
+	defer scrubBuffers.Put(buffer)
+	_, err := readPart(s, key, func(entry chunkfile.Entry) (chunkfile.Contents, error) { return s.files.ReadInto(entry, buffer) },
+		func(contents chunkfile.Contents) (chunkfile.Contents, error) { return contents, nil })
+	return err
 }
 
 // ReadAuthorization returns the authorization that a chunk was stored with.

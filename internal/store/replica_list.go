@@ -3,12 +3,12 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"sort"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
-	"github.com/lumen-archive/lumen/internal/keyspace"
 )
 
 // packedReplica is a replica in 38 bytes. From the lowest, its bits are: size (23), Entry.Retired (1),
@@ -67,7 +67,7 @@ type replicaList struct {
 }
 
 func compareKeys(a, b *chunk.Key) int {
-	if order := cmp.Compare(keyspace.GetPosition(*a), keyspace.GetPosition(*b)); order != 0 {
+	if order := cmp.Compare(binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:])); order != 0 {
 		return order
 	}
 	return bytes.Compare(a[:], b[:])
@@ -143,6 +143,54 @@ func (l *replicaList) shareWithNeighbors(blockIndex int) {
 		if index > 0 {
 			l.lowerBounds[first+index] = share[0].key
 		}
+	}
+}
+
+// merge adds batch, which is in key order, in one sequential pass: a random insertion into a large list waits
+// 2 µs for memory. It calls visit with each element of batch, and whether its key was new. Only those are added.
+func (l *replicaList) merge(batch []packedReplica, visit func(added *packedReplica, isNew bool)) {
+	var merged replicaList
+	var freeBlocks [][]packedReplica
+	var last *packedReplica
+	appendReplica := func(next *packedReplica) {
+		if merged.length%maxSharedLength == 0 {
+			if len(freeBlocks) == 0 {
+				freeBlocks = append(freeBlocks, make([]packedReplica, 0, blockCapacity))
+			}
+			merged.blocks = append(merged.blocks, freeBlocks[len(freeBlocks)-1][:0])
+			merged.lowerBounds = append(merged.lowerBounds, next.key)
+			freeBlocks = freeBlocks[:len(freeBlocks)-1]
+		}
+		block := &merged.blocks[len(merged.blocks)-1]
+		*block = append(*block, *next)
+		last = &(*block)[len(*block)-1]
+		merged.length++
+	}
+	takeFromBatch := func() {
+		isNew := last == nil || last.key != batch[0].key
+		if isNew {
+			appendReplica(&batch[0])
+		}
+		visit(&batch[0], isNew)
+		batch = batch[1:]
+	}
+	for _, block := range l.blocks {
+		for index := range block {
+			for len(batch) > 0 && compareKeys(&batch[0].key, &block[index].key) < 0 {
+				takeFromBatch()
+			}
+			appendReplica(&block[index])
+		}
+		if cap(block) >= blockCapacity {
+			freeBlocks = append(freeBlocks, block)
+		}
+	}
+	for len(batch) > 0 {
+		takeFromBatch()
+	}
+	if merged.length > 0 {
+		merged.lowerBounds[0] = chunk.Key{}
+		*l = merged
 	}
 }
 

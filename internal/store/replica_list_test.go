@@ -40,6 +40,18 @@ func TestIndexMatchesAMap(t *testing.T) {
 			}
 		}
 		assertIndexEquals(t, x, model)
+		var batch []packedReplica
+		for range 300 {
+			batch = append(batch, packReplica(drawReplica(random, keyCount)))
+		}
+		x.addBatch(batch, func(stored replica, isAdded bool) {
+			if _, isKnown := model[stored.Key]; isKnown == isAdded {
+				t.Errorf("isAdded is %t for a key whose presence is %t", isAdded, isKnown)
+			} else if isAdded {
+				model[stored.Key] = stored
+			}
+		})
+		assertIndexEquals(t, x, model)
 	}
 }
 
