@@ -22,11 +22,16 @@ const (
 // ErrDownlinkFull refuses a transfer that would slow those in progress below 128 kbit/s.
 var ErrDownlinkFull = errors.New("too many downloads for the bandwidth")
 
-func (m *Memory) hasDownlinkCapacity() bool {
+// getFetchRate returns the bytes a second that holders deliver to the cache.
+func (m *Memory) getFetchRate() float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	fetchRate := m.fetchedBytes.add(time.Now(), 0, fetchDecayTime) / fetchDecayTime.Seconds()
-	return float64(m.waitCount.Load()) < freeWaitCount+fetchRate/minTransferRate
+	return m.fetchedBytes.add(time.Now(), 0, fetchDecayTime) / fetchDecayTime.Seconds()
+}
+
+func (m *Memory) hasDownlinkCapacity() bool {
+	waitCount := m.waitCount.Load()
+	return waitCount < freeWaitCount || float64(waitCount) < freeWaitCount+m.getFetchRate()/minTransferRate
 }
 
 // WaitForDownlink admits a long transfer of item from offset on, or returns ErrDownlinkFull. One whose first bytes

@@ -284,6 +284,7 @@ func (m *Memory) unpin(s *segment) {
 		return
 	}
 	m.reservedBytes -= s.weight
+	m.grantTurnsLocked()
 	if !s.isLoaded {
 		s.cancel()
 		m.removeFromIndexLocked(s)

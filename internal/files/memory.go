@@ -27,7 +27,8 @@ const (
 //
 // Downloads and uploads reserve up to two thirds of the limit, in equal shares, and streams up to three quarters,
 // by their rates. The cache has whatever is not reserved. Nothing waits for memory that another transfer holds,
-// because that transfer's caller can be stalled: each may exceed the limit by one request.
+// except streams that take turns while those advance. That transfer's caller can be stalled, so each may exceed the
+// limit by one request.
 type Memory struct {
 	limit               int
 	reconstructionSlots *semaphore.Weighted
@@ -50,6 +51,7 @@ type Memory struct {
 	// recentBytes were read by streams and traversals, and fetchedBytes entered the cache.
 	recentBytes, fetchedBytes, startDebt decayingSum
 	segments                             map[manifest.CID][]*segment
+	turns                                turnQueue
 	// Manifests and popular data have lists of their own, so that data that is read once does not evict them.
 	evictableData, evictablePopular, evictableManifests evictionList
 }
@@ -125,5 +127,6 @@ func (m *Memory) reserve(size int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.reservedBytes += size
+	m.grantTurnsLocked()
 	m.evictLocked()
 }

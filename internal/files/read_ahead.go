@@ -85,6 +85,11 @@ func (r *readRate) extrapolateBytes(seconds float64, duration time.Duration) flo
 	return r.recentBytes / seconds * duration.Seconds()
 }
 
+// extrapolateSustainedBytes includes the reader's waits, and is not misled by one burst.
+func (r *readRate) extrapolateSustainedBytes(duration time.Duration) float64 {
+	return r.extrapolateBytes(max(r.elapsedSeconds, rateDecayTime.Seconds()), duration)
+}
+
 // computeDemand returns the read-ahead that the reader can use. It starts at initialBytes, and grows once
 // unprovenBytes have been read.
 func (r *readRate) computeDemand(latency time.Duration, initialBytes, unprovenBytes int64) int64 {
@@ -140,7 +145,7 @@ func (m *Memory) recordRead(now time.Time, byteCount, startBytes int64) {
 
 // computeRateShareLocked returns the reader's fraction of all recent bytes.
 func (m *Memory) computeRateShareLocked(rate *readRate) float64 {
-	return min(rate.recentBytes/max(m.recentBytes.add(rate.recordedAt, 0, rateDecayTime), 1), 1)
+	return min(rate.extrapolateSustainedBytes(rateDecayTime)/max(m.recentBytes.add(rate.recordedAt, 0, rateDecayTime), 1), 1)
 }
 
 // computeAllowance returns the most that a stream may hold, which now holds ownBytes.
@@ -152,7 +157,7 @@ func (m *Memory) computeAllowance(rate *readRate, ownBytes int64) int64 {
 	// While half of the budget is unused, a stream need not keep to its share.
 	allowance := minReadAhead + sharedBytes*m.computeRateShareLocked(rate) + max(budget/2-otherBytes, 0)/2
 	if m.waitCount.Load() > crowdedWaitCount {
-		allowance = min(allowance, minReadAhead+rate.extrapolateBytes(max(rate.elapsedSeconds, 1e-3), crowdedHorizon))
+		allowance = min(allowance, minReadAhead+rate.extrapolateSustainedBytes(crowdedHorizon))
 	}
 	return int64(min(allowance, budget-otherBytes))
 }

@@ -192,10 +192,10 @@ func (s *stream) computeDemand(rate *readRate, plan readPlan) int64 {
 	return max(rate.computeDemand(s.resolver.memory.getLatency(), initialBytes, unprovenBytes), int64(plan.readSize))
 }
 
-// computeReadAhead returns how many of remainingBytes the stream should hold.
-func (s *stream) computeReadAhead(plan readPlan, remainingBytes int64) int64 {
+// computeReadAhead returns how many of remainingBytes the stream should hold, and how many it could use.
+func (s *stream) computeReadAhead(plan readPlan, remainingBytes int64) (readAhead, demand int64) {
 	if remainingBytes <= minReadAhead && s.next == s.start {
-		return minReadAhead
+		return minReadAhead, minReadAhead
 	}
 	memory := s.resolver.memory
 	if !s.isCounted {
@@ -208,7 +208,7 @@ func (s *stream) computeReadAhead(plan readPlan, remainingBytes int64) int64 {
 		s.startCredit += memory.takeStartCredit(time.Now(), min(remainingBytes, allowance))
 		demand = max(demand, s.startCredit)
 	}
-	return max(min(demand, allowance), minReadAhead)
+	return max(min(demand, allowance), minReadAhead), demand
 }
 
 // chooseRangeSize returns at most half of readAhead, so that one range arrives while another is read. It has two
@@ -228,7 +228,13 @@ func (s *stream) fill(ctx context.Context, plan readPlan) error {
 	if s.next >= limit {
 		return nil
 	}
-	readAhead := s.computeReadAhead(plan, limit-s.offset)
+	readAhead, demand := s.computeReadAhead(plan, limit-s.offset)
+	if turnSize := s.resolver.memory.chooseTurnSize(&s.rate, demand, readAhead); turnSize > 0 {
+		if len(s.ranges) > 0 {
+			return nil
+		}
+		return s.takeTurn(ctx, limit, turnSize)
+	}
 	rangeSize := chooseRangeSize(readAhead)
 	for s.next < limit && len(s.ranges) < maxStreamRanges {
 		e, err := s.findNextRange(ctx, limit, readAhead, rangeSize)
@@ -244,11 +250,15 @@ func (s *stream) fill(ctx context.Context, plan readPlan) error {
 		} else if heldBytes > readAhead && len(s.ranges) > 0 {
 			return nil
 		}
-		pinned := s.resolver.pinRange(ctx, e, s.id)
-		s.next += int64(pinned.Length)
-		s.ranges = append(s.ranges, s.resolver.memory.detachIfOversized(pinned, readAhead))
+		s.addRange(ctx, e, readAhead)
 	}
 	return nil
+}
+
+func (s *stream) addRange(ctx context.Context, e Extent, readAhead int64) {
+	pinned := s.resolver.pinRange(ctx, e, s.id)
+	s.next += int64(pinned.Length)
+	s.ranges = append(s.ranges, s.resolver.memory.detachIfOversized(pinned, readAhead))
 }
 
 // findNextRange returns the extent that follows the stream's ranges. Unless it reaches limit, it ends with a block.

@@ -66,7 +66,7 @@ func (d *traversalDetector) recordRead(read sourceRead) (prefetch interval, stre
 	if read.source.Size > 0 {
 		minLength = minRangeRunLength
 	}
-	if extended.readCount < minLength {
+	if isBackward := read.start == extended.start; isBackward || extended.readCount < minLength {
 		return interval{}, 0, false
 	}
 	d.memory.recordRead(extended.rate.recordedAt, length, 0)

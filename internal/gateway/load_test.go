@@ -27,8 +27,8 @@ import (
 // Each fetch takes a round trip and, if there is a downlink, its turn on that.
 type loadStore struct {
 	filestest.Store
-	downlink     *rate.Limiter
-	fetchedBytes atomic.Int64
+	downlink                 *rate.Limiter
+	fetchedBytes, fetchCount atomic.Int64
 	// unavailableIndex is a chunk whose holders do not answer, or -1.
 	unavailableIndex int
 	target           string
@@ -67,6 +67,7 @@ func (s *loadStore) StartFetch(ctx context.Context, request download.Request) <-
 }
 
 func (s *loadStore) transferRange(ctx context.Context, request download.Request) download.Result {
+	s.fetchCount.Add(1)
 	offset, end := request.GetRange(chunk.MaxSize)
 	for start := offset; start < end; start += chunk.BlockSize {
 		if s.downlink != nil {
@@ -293,4 +294,21 @@ func TestOverloadIsRefusedPromptlyAndSparesShortResponses(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCrowdOfFastClientsTakesTurnsWithLargeRanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, linkRate, duration = 200, 40e6, 12 * time.Second
+		store := newLoadStore(clientCount)
+		store.downlink = rate.NewLimiter(linkRate, chunk.BlockSize)
+		clients := runClients(t, newLoadGateway(store, 48<<20), store, clientCount, 1e9, duration)()
+		for index, client := range clients {
+			if fairBytes := linkRate * duration.Seconds() / clientCount; float64(client.byteCount) < 0.7*fairBytes {
+				t.Fatalf("client %d has %d bytes, expected about %.0f", index, client.byteCount, fairBytes)
+			}
+		}
+		if meanSize := store.fetchedBytes.Load() / store.fetchCount.Load(); meanSize < 200e3 {
+			t.Errorf("a fetch has %d bytes on average, expected at least 200 kB", meanSize)
+		}
+	})
 }
