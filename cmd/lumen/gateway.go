@@ -38,6 +38,8 @@ const (
 	requestMemory = 56 << 10
 	// garbageDivisor leaves the collector one in so many bytes of the client's budget. Content is in pooled buffers, and makes no garbage.
 	garbageDivisor = 4
+	// gatewayGCPercent spares a gateway with a small heap most collections. The runtime's limit bounds a large one.
+	gatewayGCPercent = 400
 	// minGatewayConnections lets a small gateway keep the idle connections of a few dozen browsers.
 	minGatewayConnections = 512
 )
@@ -95,6 +97,9 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	defer client.Close()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limits.runtimeMemory)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gatewayGCPercent)
 	}
 	logger := c.newLogger(cmd.LogLevel)
 	options := lumen.GatewayOptions{Domain: cmd.Domain, MaxRequests: cmd.getMaxRequests(), MaxClientRequests: cmd.MaxClientRequests, Logger: logger}

@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/lumen-archive/lumen/internal/gateway"
 )
 
 const (
@@ -38,13 +40,13 @@ func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler,
 		ConnState: newConnectionLimiter(maxConnections).observeState,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			limitUnsentBytes(conn)
-			return ctx
+			return gateway.AttachConn(ctx, conn)
 		},
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
 	failure := make(chan error, 1)
-	go func() { failure <- server.Serve(listener) }()
+	go func() { failure <- server.Serve(gateway.NewListener(listener)) }()
 	select {
 	case err := <-failure:
 		return err

@@ -5,6 +5,7 @@ package gateway
 import (
 	"cmp"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/url"
 	"path"
@@ -110,15 +111,20 @@ func servePreflight(w http.ResponseWriter, _ *http.Request) {
 	w.WriteHeader(http.StatusNoContent)
 }
 
+// commonHeader is part of every response. Its slices are shared, and have no spare capacity.
+var commonHeader = http.Header{
+	"X-Content-Type-Options":        {"nosniff"},
+	"Access-Control-Allow-Origin":   {"*"},
+	"Access-Control-Expose-Headers": {"Accept-Ranges, Content-Range, ETag, Lumen-CID, Lumen-Error"},
+}
+
 // adapt turns an error of respond into a status code or, once the body has begun, a broken connection.
 func (g *gateway) adapt(respond func(*response, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		header := w.Header()
-		header.Set("X-Content-Type-Options", "nosniff")
-		header.Set("Access-Control-Allow-Origin", "*")
-		header.Set("Access-Control-Expose-Headers", "Accept-Ranges, Content-Range, ETag, Lumen-CID, Lumen-Error")
+		maps.Copy(w.Header(), commonHeader)
 		start := time.Now()
 		response := newResponse(w)
+		response.conn, _ = r.Context().Value(connKey{}).(*batchingConn)
 		defer response.releaseTicket()
 		err := respond(response, r)
 		if err == nil {

@@ -23,7 +23,9 @@ const (
 // response holds back the status and header until the first byte of the body, so that a failure
 // to fetch that byte is reported as an error status, and none of the file's headers are cached.
 type response struct {
-	writer    http.ResponseWriter
+	writer http.ResponseWriter
+	// conn may be nil.
+	conn      *batchingConn
 	header    http.Header
 	status    int
 	isStarted bool
@@ -40,7 +42,7 @@ type response struct {
 }
 
 func newResponse(writer http.ResponseWriter) *response {
-	return &response{writer: writer, header: http.Header{}, status: http.StatusOK, writeCredit: writeTimeout}
+	return &response{writer: writer, header: make(http.Header, 8), status: http.StatusOK, writeCredit: writeTimeout}
 }
 
 // admit returns request with a context that preemption ends.
@@ -92,10 +94,13 @@ func (r *response) sendBody(data []byte) (count int, err error) {
 	for part := range slices.Chunk(data, writeSize) {
 		deadline := time.Now().Add(r.writeCredit)
 		_ = controller.SetWriteDeadline(deadline) // Fails only if the write does.
-		written, err := r.writer.Write(part)
-		if err == nil {
-			err = controller.Flush() // The next bytes may be a round trip away.
-		}
+		var written int
+		err := r.conn.runBatch(func() (err error) {
+			if written, err = r.writer.Write(part); err != nil {
+				return err
+			}
+			return controller.Flush() // The next bytes may be a round trip away.
+		})
 		r.writeCredit = min(time.Until(deadline)+writeTimeout*time.Duration(written)/writeSize, maxWriteCredit)
 		count += written
 		r.sentBytes += int64(written)
