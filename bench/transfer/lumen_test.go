@@ -54,7 +54,7 @@ func fetchRanges(t *testing.T, client *transport.Endpoint, peer transport.Peer, 
 		client.Start(peer, transport.Call{
 			Message:         transport.Message{Header: binary.BigEndian.AppendUint32(nil, uint32(min(size, rangeSize)))},
 			MaxResponseBody: rangeSize,
-			OnSegment:       func(int, []byte) {},
+			OnSegments:      func([]transport.Segment) {},
 			OnDone: func(_ transport.Response, err error) {
 				if <-slots; err != nil {
 					t.Error(err)

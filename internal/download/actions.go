@@ -26,7 +26,7 @@ func (a sendRequest) perform(d *Downloader) {
 	message.IsCrowded = a.exchange.fetch.isHot
 	d.calls[a.exchange] = d.config.Endpoint.Start(a.exchange.source.contact, transport.Call{
 		Message: message, MaxResponseBody: a.exchange.get.GetMaxBodySize(), AcceptsRepair: a.exchange.get.RepairRows > 0,
-		OnHeader: c.handleHeader, OnSegment: c.handleSegment, OnProgress: c.handleProgress, OnDone: c.handleEnd,
+		OnHeader: c.handleHeader, OnSegments: c.handleSegments, OnProgress: c.handleProgress, OnDone: c.handleEnd,
 	})
 }
 
@@ -128,22 +128,33 @@ func (c call) handleHeader(response transport.Response) {
 	})
 }
 
-// handleSegment hashes and copies a block outside the lock. It can run on several goroutines at once.
-func (c call) handleSegment(offset int, data []byte) {
-	d, x := c.downloader, c.exchange
-	d.mu.Lock()
-	w, isReserved := x.reserveSegment(offset)
-	d.mu.Unlock()
-	if !isReserved {
-		c.handleEvent(func(now time.Time, x *exchange) {
-			x.receiveSegment(now, offset, data)
-			x.fetch.reportProgress(now)
-		})
-		return
+// handleSegments hashes and copies blocks outside the lock. It can run on several goroutines at once.
+func (c call) handleSegments(segments []transport.Segment) {
+	type reservation struct {
+		blockWrite
+		isReserved bool
 	}
-	w.store(data)
+	d, x := c.downloader, c.exchange
+	reservations := make([]reservation, len(segments))
+	d.mu.Lock()
+	for index, segment := range segments {
+		r := &reservations[index]
+		r.blockWrite, r.isReserved = x.reserveSegment(segment.Offset)
+	}
+	d.mu.Unlock()
+	for index, segment := range segments {
+		if r := &reservations[index]; r.isReserved {
+			r.store(segment.Data)
+		}
+	}
 	d.handleEvent(func(now time.Time) {
-		x.commitBlock(now, w)
+		for index, segment := range segments {
+			if r := reservations[index]; r.isReserved {
+				x.commitBlock(now, r.blockWrite)
+			} else if !x.isClosed {
+				x.receiveSegment(now, segment.Offset, segment.Data)
+			}
+		}
 		x.fetch.reportProgress(now)
 	})
 }

@@ -3,7 +3,7 @@
 //
 // Callbacks, the Handler and Message.Release run one at a time on an endpoint goroutine with no
 // transport lock held, and never inside Start, Cancel or Respond. They must not block.
-// The exception is a call with OnSegment: that and its OnDone can run at the same time as any other callback.
+// The exception is a call with OnSegments: that and its OnDone can run at the same time as any other callback.
 package transport
 
 import (
@@ -21,7 +21,7 @@ import (
 const (
 	MaxHeaderSize = 8 << 10
 	MaxBodySize   = 4<<20 + 64<<10
-	// SegmentSize is the unit in which Call.OnSegment delivers a body.
+	// SegmentSize is the unit in which Call.OnSegments delivers a body.
 	SegmentSize = 16 << 10
 	// MaxHelloSize bounds the result of Config.Hello.
 	MaxHelloSize = 300
@@ -184,11 +184,11 @@ type Call struct {
 	// CheckPeer, if set, receives Session.Value before a request outside Config.EarlyTypes is sent. It runs
 	// under the endpoint's mutex. Its error ends the call, and the request is not sent.
 	CheckPeer func(value any) error
-	// OnHeader, if set, receives the response without its Body, before any OnSegment.
+	// OnHeader, if set, receives the response without its Body, before any OnSegments.
 	OnHeader func(Response)
-	// OnSegment, if set, receives each SegmentSize-aligned part of the body once, in any order, and
-	// possibly on several goroutines at once. data is valid during the call, and Response.Body stays nil.
-	OnSegment func(offset int, data []byte)
+	// OnSegments, if set, receives each segment of the body once, in any order, and possibly on several goroutines
+	// at once. The segments are valid during the call, and Response.Body stays nil.
+	OnSegments func([]Segment)
 	// OnProgress, if set, receives the count of distinct body bytes received so far, at most
 	// once per socket read.
 	OnProgress func(receivedBytes int)

@@ -205,7 +205,7 @@ func BenchmarkLoopback(b *testing.B) {
 	holder, reader := startLoopbackNode(b), startLoopbackNode(b)
 	slots := make(chan struct{}, 32)
 	call := newGet(rangeSize)
-	call.OnSegment = func(int, []byte) {}
+	call.OnSegments = func([]Segment) {}
 	call.OnDone = func(_ Response, err error) {
 		if <-slots; err != nil && !reader.isClosed {
 			b.Error(err)

@@ -30,10 +30,11 @@ type Exchange struct {
 	// Guarded by the endpoint's passMutex.
 	progress         int
 	isProgressQueued bool
+	segments         []Segment
 
-	// deferredSegmentCount is the OnSegment calls that receivers still have to make. runOnDone waits for them.
-	deferredSegmentCount atomic.Int32
-	runOnDone            func()
+	// deferredBatchCount is the OnSegments calls that receivers still have to make. runOnDone waits for them.
+	deferredBatchCount atomic.Int32
+	runOnDone          func()
 }
 
 // Start sends a request to peer. Every failure is reported through call.OnDone.
@@ -128,7 +129,7 @@ func (x *Exchange) sendRequest() {
 		return
 	}
 	// A lost range request would idle its share of the downlink for a probe timeout.
-	s.acks.sendTwice = s.acks.sendTwice || x.call.OnSegment != nil && s.endpoint.uplink.isLossy() && !x.call.Message.IsCrowded
+	s.acks.sendTwice = s.acks.sendTwice || x.call.OnSegments != nil && s.endpoint.uplink.isLossy() && !x.call.Message.IsCrowded
 }
 
 func (x *Exchange) detach() {
@@ -232,8 +233,8 @@ func (x *Exchange) receiveHeaderFragment(f *fragment) error {
 		response := x.buildResponse()
 		e.queueCallback(func() { onHeader(response) })
 	}
-	if x.call.OnSegment != nil {
-		x.deliverSegments(0, m.envelope.bodySize)
+	if x.call.OnSegments != nil {
+		x.queueCompleteSegments(0, m.envelope.bodySize)
 	} else if m.envelope.bodySize > 0 {
 		m.setBody(make([]byte, m.envelope.bodySize))
 	}
@@ -242,7 +243,7 @@ func (x *Exchange) receiveHeaderFragment(f *fragment) error {
 
 func (x *Exchange) receiveBodyFragment(f *fragment) error {
 	e, m := x.endpoint, &x.response
-	isDelivering := m.hasHeader && x.call.OnSegment != nil
+	isDelivering := m.hasHeader && x.call.OnSegments != nil
 	var onWholeSegment func(offset int, segment []byte)
 	if isDelivering {
 		onWholeSegment = x.queueBorrowedSegment
@@ -258,21 +259,7 @@ func (x *Exchange) receiveBodyFragment(f *fragment) error {
 		}
 	}
 	if isDelivering {
-		x.deliverSegments(f.offset, f.getBodyEnd())
+		x.queueCompleteSegments(f.offset, f.getBodyEnd())
 	}
 	return nil
-}
-
-// queueBorrowedSegment delivers a segment from the socket's buffer, which stays valid until the events of its read have run.
-func (x *Exchange) queueBorrowedSegment(offset int, segment []byte) {
-	x.endpoint.events = append(x.endpoint.events, event{exchange: x, offset: offset, segment: segment, isBorrowed: true})
-}
-
-// deliverSegments queues the complete segments that overlap [start, end).
-func (x *Exchange) deliverSegments(start, end int) {
-	for index := start / SegmentSize; index*SegmentSize < end; index++ {
-		if segment := x.response.takeSegment(index); segment != nil {
-			x.endpoint.events = append(x.endpoint.events, event{exchange: x, offset: index * SegmentSize, segment: segment})
-		}
-	}
 }

@@ -75,12 +75,12 @@ func TestSegmentsFollowTheHeaderEvenIfItIsLost(t *testing.T) {
 		hasHeader, byteCount, progress := false, 0, 0
 		call.OnHeader = func(response Response) { hasHeader = response.BodySize == size }
 		call.OnProgress = func(receivedBytes int) { progress = receivedBytes }
-		call.OnSegment = func(offset int, data []byte) {
+		call.OnSegments = forEachSegment(func(offset int, data []byte) {
 			if !hasHeader {
-				t.Error("OnSegment preceded OnHeader")
+				t.Error("OnSegments preceded OnHeader")
 			}
 			byteCount += copy(body[offset:], data)
-		}
+		})
 		result := a.runCall(b.peer, call)
 		if result.err != nil || result.Body != nil || byteCount != size || progress != size || !bytes.Equal(body, testData()[:size]) {
 			t.Errorf("error %v, %d bytes in segments, progress %d, expected %d", result.err, byteCount, progress, size)

@@ -88,7 +88,7 @@ func FuzzFrames(f *testing.F) {
 			call := newPut(3 * SegmentSize)
 			call.AcceptsRepair = len(second)%4 != 3
 			if len(first)%2 == 0 {
-				call.OnSegment = func(int, []byte) {}
+				call.OnSegments = func([]Segment) {}
 			}
 			_, done := a.startCall(b.peer, call)
 			for _, frames := range [][]byte{first, second} {

@@ -143,6 +143,14 @@ func newPut(size int) Call {
 	return Call{Message: Message{Type: typePut, Body: testData()[:size], Class: ClassUpload}, MaxResponseBody: size}
 }
 
+func forEachSegment(handle func(offset int, data []byte)) func([]Segment) {
+	return func(segments []Segment) {
+		for _, segment := range segments {
+			handle(segment.Offset, segment.Data)
+		}
+	}
+}
+
 type callResult struct {
 	Response
 	err     error
@@ -189,14 +197,14 @@ func startDownload(t testing.TB, reader *testNode, holder Peer, depth int) *down
 	var startRange func()
 	startRange = func() {
 		call := newGet(rangeSize)
-		call.OnSegment = func(offset int, data []byte) {
+		call.OnSegments = forEachSegment(func(offset int, data []byte) {
 			if !bytes.Equal(data, testData()[offset:offset+SegmentSize]) {
 				t.Errorf("wrong data at offset %d", offset)
 			}
 			d.mutex.Lock()
 			defer d.mutex.Unlock()
 			d.receivedBytes += int64(len(data))
-		}
+		})
 		call.OnDone = func(_ Response, err error) {
 			d.mutex.Lock()
 			defer d.mutex.Unlock()

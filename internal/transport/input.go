@@ -14,9 +14,9 @@ import (
 type input struct {
 	arrivals    []arrival
 	keyExchange *keyExchange
-	// isParallel makes the pass leave its OnSegment events in segments, for its receiver.
+	// isParallel makes the pass leave its OnSegments calls in batches, for its receiver.
 	isParallel bool
-	segments   []event
+	batches    []segmentBatch
 	queuedInput
 
 	// These are scratch memory of addTrains.

@@ -1,14 +1,11 @@
 package transport
 
-// event is a deferred callback: OnSegment if segment is set, else function, else OnProgress. The first
-// and the last are frequent, so they avoid a closure.
+// event is a deferred callback: function if set, else OnSegments or OnProgress. The last two are frequent,
+// so they avoid a closure.
 type event struct {
-	function func()
-	exchange *Exchange
-	offset   int
-	segment  []byte
-	// isBorrowed is set if segment is not from segmentPool.
-	isBorrowed bool
+	function    func()
+	exchange    *Exchange
+	hasSegments bool
 }
 
 func (e *Endpoint) queueCallback(function func()) {
@@ -78,11 +75,8 @@ func (e *Endpoint) runEvents(in *input) {
 	e.runUnlocked(func() {
 		for _, event := range events {
 			switch x := event.exchange; {
-			case event.segment != nil && in.isParallel:
-				x.deferredSegmentCount.Add(1)
-				in.segments = append(in.segments, event)
-			case event.segment != nil:
-				x.deliverSegment(event)
+			case event.hasSegments:
+				x.runSegmentEvent(in)
 			case event.function != nil:
 				event.function()
 			default:
@@ -93,11 +87,4 @@ func (e *Endpoint) runEvents(in *input) {
 	})
 	clear(events)
 	e.spareEvents = events[:0]
-}
-
-func (x *Exchange) deliverSegment(segment event) {
-	x.call.OnSegment(segment.offset, segment.segment)
-	if !segment.isBorrowed {
-		releaseSegment(segment.segment)
-	}
 }

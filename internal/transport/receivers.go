@@ -59,11 +59,12 @@ func (e *Endpoint) runReceiver(reader udp.Reader) {
 		in.addTrains(trains, &r.openers)
 		in.isParallel = true
 		e.runQueuedPass(in)
-		for _, segment := range in.segments {
-			segment.exchange.deliverDeferredSegment(segment)
+		for _, batch := range in.batches {
+			batch.deliver()
+			batch.exchange.releaseOnDone()
 		}
-		clear(in.segments)
-		in.isParallel, in.segments = false, in.segments[:0]
+		clear(in.batches)
+		in.isParallel, in.batches = false, in.batches[:0]
 	}
 }
 
@@ -94,18 +95,5 @@ func (e *Endpoint) startReceivers() {
 	e.receivers.hasStarted = true
 	for range e.workerCount - 1 {
 		e.goroutines.Go(func() { e.runReceiver(e.config.Conn.(udp.ParallelConn).NewReader()) })
-	}
-}
-
-// deliverDeferredSegment is step 3 for one segment.
-func (x *Exchange) deliverDeferredSegment(segment event) {
-	x.deliverSegment(segment)
-	x.releaseOnDone()
-}
-
-// releaseOnDone is called once for each deferred segment, and once when OnDone is due. The last call runs it.
-func (x *Exchange) releaseOnDone() {
-	if x.deferredSegmentCount.Add(-1) < 0 {
-		x.runOnDone()
 	}
 }

@@ -79,13 +79,13 @@ func downloadInParallel(t *testing.T, corrupt func(datagram []byte)) *testNode {
 		var receivedBytes atomic.Int64
 		call := newGet(1 << 20)
 		call.OnHeader = func(Response) { hasHeader.Store(true) }
-		call.OnSegment = func(offset int, data []byte) {
+		call.OnSegments = forEachSegment(func(offset int, data []byte) {
 			if !hasHeader.Load() || !bytes.Equal(data, testData()[offset:offset+SegmentSize]) {
 				t.Errorf("the segment at offset %d is wrong, or precedes the header", offset)
 			}
 			runtime.Gosched()
 			receivedBytes.Add(SegmentSize)
-		}
+		})
 		call.OnDone = func(_ Response, err error) {
 			defer calls.Done()
 			if count := receivedBytes.Load(); err != nil || count != 1<<20 {

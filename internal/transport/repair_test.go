@@ -58,7 +58,7 @@ func TestRepairRowsReplaceTheRetransmissionRound(t *testing.T) {
 				before := holder.GetStats()
 				dropDatagrams(holder, test.dropped...)
 				call, body := newRepairedGet(size), make([]byte, size)
-				call.OnSegment = func(offset int, data []byte) { copy(body[offset:], data) }
+				call.OnSegments = forEachSegment(func(offset int, data []byte) { copy(body[offset:], data) })
 				result := reader.runCall(holder.peer, call)
 				if result.err != nil || !bytes.Equal(body, testData()[:size]) || !bytes.Equal(result.Header, call.Message.Header) {
 					t.Fatalf("wrong response with header %x, error %v", result.Header, result.err)

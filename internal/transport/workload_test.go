@@ -189,7 +189,7 @@ func (r *swarmReader) requestRanges() {
 		}
 		source.remaining, source.outstanding, r.outstanding = source.remaining-size, source.outstanding+size, r.outstanding+size
 		call, start, missing, key, isLast := newGet(size), time.Now(), size, source.holder.peer.Key, source.remaining == 0
-		call.OnSegment = func(int, []byte) {}
+		call.OnSegments = func([]Segment) {}
 		call.OnProgress = func(receivedBytes int) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
