@@ -35,6 +35,8 @@ type candidate struct {
 	isAllocationUsed bool
 	// isNegligible means that the node is full, and too small ever to have had a share.
 	isNegligible bool
+	// isRemote means that the node competes only because those near the key are full, so it has none of their older chunks.
+	isRemote bool
 	// isDeferred means that the node has left its turn in the order by speed to the order by space.
 	isDeferred bool
 }
@@ -81,6 +83,9 @@ func (s *selection) addCandidates(input *Input) {
 			c = s.addCandidate(input, &input.Distant[index], farPool)
 		}
 		s.addPosition(input, c)
+		if c != nil && index >= len(input.Distant)-input.remoteCount {
+			c.isRemote = true
+		}
 	}
 }
 

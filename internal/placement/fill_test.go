@@ -184,6 +184,20 @@ func TestUnequalDisksFillTogetherAndStayPredictable(t *testing.T) {
 	}
 }
 
+// So the figures of networks with empty disks do not depend on the order by space.
+func TestEmptyNetworkPlacesBySpeedAlone(t *testing.T) {
+	f := newFilledNetwork(400, 16, 1, false)
+	for range 200 {
+		input := f.Map.BuildInput(f.drawKey(), chunk.MaxSize)
+		actual := placement.PlanCopies(input).Targets[:placement.MaxReplicaCount]
+		input.IgnoresSpace = true
+		input.Distant = nil
+		if expected := placement.PlanCopies(input).Targets[:placement.MaxReplicaCount]; !slices.Equal(actual, expected) {
+			t.Fatalf("key %s has targets %v, expected %v", input.Key, actual, expected)
+		}
+	}
+}
+
 func TestUploadsFindTheFewNodesWithRoom(t *testing.T) {
 	f := newFilledNetwork(400, 2, 1, true)
 	f.fillTo(1)

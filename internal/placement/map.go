@@ -100,7 +100,13 @@ func buildIndex(table *routing.Table, entryCount int) *positionIndex {
 func (m *Map) GetScale() Scale { return m.getIndex().scale }
 
 // ListDistant returns the directly reachable nodes of Input.Distant, given the nodes closest to key, closest first.
-func (m *Map) ListDistant(key chunk.Key, closest []wire.Contact) (distant []wire.Contact) {
+func (m *Map) ListDistant(key chunk.Key, closest []wire.Contact) []wire.Contact {
+	distant, _ := m.listDistant(key, closest)
+	return distant
+}
+
+// listDistant also returns how many nodes at the end of distant are listed only because they have room.
+func (m *Map) listDistant(key chunk.Key, closest []wire.Contact) (distant []wire.Contact, remoteCount int) {
 	index, target, radius := m.getIndex(), GetPosition(identity.NodeID(key), 0), uint64(math.MaxUint64)
 	if len(closest) >= routing.NeighborhoodSize {
 		closest = closest[:routing.NeighborhoodSize]
@@ -129,15 +135,16 @@ func (m *Map) ListDistant(key chunk.Key, closest []wire.Contact) (distant []wire
 		addNode(entry)
 		return len(distant) < maxDerivedCount
 	})
+	derivedCount := len(distant)
 	if spaciousCount < minSpaciousCount {
 		index.spacious.walkByDistance(target, 1<<63, func(entry nodePosition) bool {
-			if entry.position^target > radius && !containsNode(distant, &index.ids[entry.nodeIndex]) {
+			if id := &index.ids[entry.nodeIndex]; entry.position^target > radius && !containsNode(distant, id) && !containsNode(closest, id) {
 				addNode(entry)
 			}
 			return spaciousCount < minSpaciousCount && len(distant) < maxDerivedCount+minSpaciousCount
 		})
 	}
-	return distant
+	return distant, len(distant) - derivedCount
 }
 
 // BuildInput returns the directly reachable candidates for a chunk of size bytes. The caller adds the rest.
@@ -151,7 +158,7 @@ func (m *Map) BuildInput(key chunk.Key, size int) Input {
 	nearCount := min(len(closest), routing.NeighborhoodSize)
 	input.Reachable = closest[:nearCount:nearCount]
 	input.Farther = closest[nearCount:]
-	input.Distant = m.ListDistant(key, closest)
+	input.Distant, input.remoteCount = m.listDistant(key, closest)
 	input.Scale = m.GetScale()
 	return input
 }

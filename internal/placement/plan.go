@@ -68,7 +68,9 @@ type Input struct {
 	// Distant has a node once for each of its derived positions among the 20 closest nodes, and then farther nodes
 	// with room if those have little.
 	Distant []wire.Contact
-	Scale   Scale
+	// remoteCount, if known, is the number of those farther nodes.
+	remoteCount int
+	Scale       Scale
 	// IgnoresSpace gives the order by speed alone, on which nodes agree whatever they know of each other's fill.
 	IgnoresSpace bool
 	// Full has the nodes that report no room. They are asked last, not never: one may have the chunk.

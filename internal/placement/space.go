@@ -103,11 +103,11 @@ func (s *selection) getSpacePreference(c *candidate) preference {
 	return p
 }
 
-// listByCapacity returns the first count nodes of the order by space, had all been equally full. There are at least count.
+// listByCapacity returns the first count nodes of the order by space, had all been equally full. The 20 closest are never remote.
 func (s *selection) listByCapacity(count int) []*wire.Contact {
 	best := make([]*candidate, 0, count+1)
 	for index := range s.candidates {
-		if c := &s.candidates[index]; c.capacity > 0 {
+		if c := &s.candidates[index]; c.capacity > 0 && !c.isRemote {
 			rank, _ := slices.BinarySearchFunc(best, c, func(a, b *candidate) int { return cmp.Compare(a.variate/a.capacity, b.variate/b.capacity) })
 			best = slices.Insert(best, rank, c)[:min(len(best)+1, count)]
 		}

@@ -32,16 +32,16 @@ import (
 type Dependencies struct {
 	Endpoint *rpc.Endpoint
 	Finder   *lookup.Finder
+	Uploader *upload.Uploader
 	Random   *rand.Rand
 	Logger   *slog.Logger
 	// ConfirmTakedown reports whether a takedown explains why holder withholds blocks of key.
 	ConfirmTakedown func(ctx context.Context, holder wire.Contact, key chunk.Key, blockIndex int) bool
 
 	// A client has a nil Store, and needs none of the rest.
-	Store    *store.Store
-	Table    *provider.Table
-	Uploader *upload.Uploader
-	Records  *records.Service
+	Store   *store.Store
+	Table   *provider.Table
+	Records *records.Service
 	// GetDenylistedBlocks returns a bit for each block of key that this node withholds without a takedown.
 	// GetAllDenylistedBlocks includes the denylisted blocks that are taken down, since a takedown can be undone.
 	GetDenylistedBlocks, GetAllDenylistedBlocks func(key chunk.Key, size int) *big.Int
