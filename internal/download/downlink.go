@@ -196,7 +196,7 @@ func (d *downlink) getRate() float64 {
 // getSpareRate returns the rate that may justify redundant bytes: none during what may be a policer's burst, whose end
 // takes the rest of the send ratio.
 func (d *downlink) getSpareRate() float64 {
-	if d.receivedBytes < maxBurstBytes && !d.rampUp.isLinkMeasured() {
+	if d.receivedBytes < maxBurstBytes && !d.rampUp.isLinkSteady() {
 		return 0
 	}
 	return d.getRate()
@@ -205,7 +205,7 @@ func (d *downlink) getSpareRate() float64 {
 // getExpectedCapacity exceeds the measured capacity only during the ramp-up.
 func (d *downlink) getExpectedCapacity() float64 {
 	var firstRate float64
-	if firstWindow := min(firstFlightShare*d.getTotalDemand(), maxFirstWindow); d.receivedBytes < firstWindow {
+	if firstWindow := min(firstWindowShare*d.getTotalDemand(), maxFirstWindow); d.receivedBytes < firstWindow {
 		firstRate = firstWindow / (d.roundTrip + sourceQueueDelay).Seconds()
 	}
 	return max(d.capacity, d.rampUp.predictCapacity(firstRate, d.sustainedRate > 0))

@@ -74,7 +74,7 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 // may be slower than the line that spaces them.
 func (d *downlink) getMeasuredRate() float64 {
 	isPolicedBelow := len(d.overflow.samples) == overflowSampleCount && d.overflow.getRate() < d.rampUp.peakRate/refutingGain
-	if d.rampUp.isLinkMeasured() && !isPolicedBelow {
+	if d.rampUp.isLinkSteady() && !isPolicedBelow {
 		return d.rampUp.peakRate
 	}
 	return d.overflow.getRate()

@@ -124,7 +124,7 @@ func (d *downlink) updateLossLimit(now time.Time, packetCount, missedCount int64
 		}
 		l.endSample(min(int(debt/debtPerHold), holdLimit))
 	}
-	if d.rampUp.isLinkMeasured() {
+	if d.rampUp.isLinkSteady() {
 		l.measuredRate = max(l.measuredRate, minSpacedRateShare*d.getMeasuredRate())
 	}
 	l.linkRate = max(l.linkRate, l.measuredRate)

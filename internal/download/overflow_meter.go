@@ -14,8 +14,10 @@ const (
 	// even in bursts, seldom has them all.
 	minSampleGaps, minSampleLosses = 4, 12
 	minSampleDuration              = 5 * time.Millisecond
-	// The rate is the median of overflowSampleCount samples. No sample is too low by refutingGain.
+	// The rate is the median of overflowSampleCount samples. It is seldom too low by refutingGain.
 	overflowSampleCount, refutingGain = 5, 4
+	// After maxRefutationDelay, even a slow link whose rate is that wrong has passed a block.
+	maxRefutationDelay = 200 * time.Millisecond
 )
 
 // overflowMeter measures the rate of a link while it drops most packets.
@@ -66,6 +68,9 @@ func (m *overflowMeter) getRate() float64 {
 
 // isRefuted reports whether far more has arrived since the latest sample than its rate allows.
 func (m *overflowMeter) isRefuted() bool {
-	allowedBytes := refutingGain*m.getRate()*(m.previous.lastAt-m.sampleEnd.lastAt).Seconds() + chunk.BlockSize
-	return len(m.samples) > 0 && float64(m.previous.byteCount-m.sampleEnd.byteCount) > allowedBytes
+	elapsed := m.previous.lastAt - m.sampleEnd.lastAt
+	if len(m.samples) == 0 || elapsed > maxRefutationDelay {
+		return false
+	}
+	return float64(m.previous.byteCount-m.sampleEnd.byteCount) > refutingGain*m.getRate()*elapsed.Seconds()+chunk.BlockSize
 }

@@ -11,8 +11,10 @@ const (
 	minTrainBytes = 4 * 1500
 	// A train that arrives below dispersedRatio of its source's rate has been spaced by a slower link.
 	dispersedRatio = 0.7
-	// Before any train has arrived, firstFlightShare of the demand is requested, up to maxFirstWindow bytes.
-	maxFirstWindow = 2 << 20
+	// A shorter train than minSteadyDuration may be a policer's burst from sources that took turns.
+	minSteadyDuration = 10 * time.Millisecond
+	// Before any train has arrived, firstWindowShare of the demand is requested, up to maxFirstWindow bytes.
+	firstWindowShare, maxFirstWindow = 0.04, 2 << 20
 	// The capacity is expected to be earlyRampGain times the peak rate, and lateRampGain times once a rate has been
 	// sustained, since the last step overshoots by that factor.
 	earlyRampGain, lateRampGain = 3, 2
@@ -43,6 +45,7 @@ type rampUp struct {
 	burst burstMeter
 	// peakRate is the highest rate of a burst with an allowance for jitter, and trainRate that burst's exact rate.
 	peakRate, trainRate float64
+	trainDuration       time.Duration
 	// sourceRate is the highest reported rate among the sources that have delivered a train.
 	sourceRate float64
 	// rememberedRate is the capacity according to an earlier process, or 0. It may be that of another link.
@@ -55,6 +58,7 @@ func (r *rampUp) observeArrivals(current arrivals) {
 	if rate := r.burst.measureRate(current, r.peakRate, minJitter); rate > r.peakRate {
 		r.peakRate = rate
 		r.trainRate = current.computeRate(r.burst.start, 0)
+		r.trainDuration = current.lastAt - r.burst.start.lastAt
 	}
 }
 
@@ -65,6 +69,11 @@ func (r *rampUp) observeTrain(reportedRate float64) {
 
 // isLinkMeasured reports whether peakRate is the capacity, and not only a lower bound.
 func (r *rampUp) isLinkMeasured() bool { return r.trainRate < dispersedRatio*r.sourceRate }
+
+// isLinkSteady reports whether the link has spaced packets for long enough to rule out a burst.
+func (r *rampUp) isLinkSteady() bool {
+	return r.isLinkMeasured() && r.trainDuration >= minSteadyDuration
+}
 
 // predictCapacity returns what the link may carry beyond what has been measured, or 0. firstRate
 // applies before the first train.

@@ -36,7 +36,15 @@ func (d *downlink) observePathLoss(now time.Time, p *path, packetCount, missedCo
 	p.losses.addPackets(packetCount, missedCount)
 	d.interval.pathCounts.add(p, packetCount, missedCount)
 	if p.receivedBytes >= minTrainBytes {
-		d.rampUp.observeTrain(p.uplinkRate / (1 + p.flowCount))
+		d.rampUp.observeTrain(p.uplinkRate) // A busy source sends whole blocks in turn.
+	}
+	if missedCount == 0 && d.overflow.isRefuted() && now.Sub(s.refutedAt) >= refutationTTL {
+		// Even a path that has just lost packets is a witness then, as after an outage.
+		p.losses = lossWindow{}
+		s.witnessedAt, p.witnessedAt = now, now
+		s.debt = max(s.debt, d.lossLimiter.excessCount)
+		d.endLossRestriction(p)
+		d.undoOverflow(now)
 	}
 	hasWitness := now.Sub(s.witnessedAt) < witnessTTL
 	if p.isLossy() {
@@ -54,10 +62,6 @@ func (d *downlink) observePathLoss(now time.Time, p *path, packetCount, missedCo
 		return
 	}
 	switch isRestricted := d.lossLimiter.isActive() || d.jitter > maxJitter; {
-	case d.overflow.isRefuted():
-		s.debt = max(s.debt, d.lossLimiter.excessCount)
-		d.endLossRestriction(p)
-		d.undoOverflow(now)
 	case isRestricted && !hasWitness:
 		s.debt = max(d.lossLimiter.excessCount, 0)
 		d.endLossRestriction(p)
