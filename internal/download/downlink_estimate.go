@@ -73,7 +73,7 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 // getMeasuredRate returns the link's rate according to the spacing of packets, or 0. A policer
 // may be slower than the line that spaces them.
 func (d *downlink) getMeasuredRate() float64 {
-	isPolicedBelow := len(d.overflow.samples) == overflowSampleCount && d.overflow.getRate() < d.rampUp.peakRate/refutingGain
+	isPolicedBelow := len(d.overflow.samples) == overflowSampleCount && d.overflow.getRate() < d.rampUp.peakRate/2
 	if d.rampUp.isLinkSteady() && !isPolicedBelow {
 		return d.rampUp.peakRate
 	}

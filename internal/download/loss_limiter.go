@@ -22,9 +22,9 @@ const (
 	// A limited reader requests safeRateShare of the link's rate. If under overrunShare arrives amid
 	// loss, that rate is too high.
 	safeRateShare, overrunShare = 0.8, 0.6
-	// A measured rate keeps the limit at measuredRateShare of it. Each lossy sample lowers that by measuredRateDecay,
-	// but no further than minSpacedRateShare if the link has spaced the packets that it passed.
-	measuredRateShare, measuredRateDecay, minSpacedRateShare = 0.85, 0.8, 0.75
+	// A measured rate keeps the limit at measuredRateShare of it. It may be wrong, so each sample with loss above
+	// maxBaseRatio multiplies that by measuredRateDecay.
+	measuredRateShare, measuredRateDecay = 0.85, 0.8
 	// minSenderShare of that rate is the least limit of a source.
 	minSenderShare = 0.05
 	// Loss above maxBaseRatio always counts as excess.
@@ -124,9 +124,6 @@ func (d *downlink) updateLossLimit(now time.Time, packetCount, missedCount int64
 		}
 		l.endSample(min(int(debt/debtPerHold), holdLimit))
 	}
-	if d.rampUp.isLinkSteady() {
-		l.measuredRate = max(l.measuredRate, minSpacedRateShare*d.getMeasuredRate())
-	}
 	l.linkRate = max(l.linkRate, l.measuredRate)
 	// A link with a queue passes no bursts, so its rate is known, and a lower one is that of a source.
 	if hasQueue {
@@ -167,7 +164,9 @@ func (l *lossLimiter) endSample(holdCount int) {
 			// A policer's burst may have raised provenRate, and the loss would then last.
 			l.provenRate = min(l.provenRate, max(rate, l.floorRate))
 		}
-		l.measuredRate *= measuredRateDecay
+		if sample.exceedsRatio(maxBaseRatio) {
+			l.measuredRate *= measuredRateDecay
+		}
 		l.holdCount = holdCount
 		l.linkRate = l.provenRate
 		l.cleanCount = 0
