@@ -30,6 +30,7 @@ type path struct {
 var (
 	longPath      = path{link: rig.Link{RoundTrip: 50 * time.Millisecond, BitsPerSecond: 10e9}}
 	lossyPath     = path{link: rig.Link{RoundTrip: 50 * time.Millisecond, BitsPerSecond: 10e9, Loss: 0.03}}
+	gigabitPath   = path{link: rig.Link{RoundTrip: 50 * time.Millisecond, BitsPerSecond: 1e9}}
 	segmentedPath = path{lacksOffloads: true}
 
 	allProtocols = []string{protocolRoofline, protocolTLS, protocolQUIC}
@@ -47,6 +48,10 @@ var cases = []benchmarkCase{
 	{name: "get-4-segmented", measure: (*benchmark).measureGet, coreCount: 4, path: segmentedPath, protocols: allProtocols},
 	{name: "get-4-50ms", measure: (*benchmark).measureGet, coreCount: 4, path: longPath, protocols: reliableProtocols},
 	{name: "get-4-50ms-loss", measure: (*benchmark).measureGet, coreCount: 4, path: lossyPath, protocols: reliableProtocols},
+	{name: "cat-4-50ms", measure: (*benchmark).measureCat, coreCount: 4, path: longPath},
+	{name: "cat-4-50ms-loss", measure: (*benchmark).measureCat, coreCount: 4, path: lossyPath},
+	{name: "get-4-50ms-gigabit", measure: (*benchmark).measureGet, coreCount: 4, path: gigabitPath},
+	{name: "cat-4-50ms-gigabit", measure: (*benchmark).measureCat, coreCount: 4, path: gigabitPath},
 	{name: "holder-1", measure: (*benchmark).measureHolder, coreCount: 1, protocols: allProtocols, isSender: true},
 	{name: "holder-3", measure: (*benchmark).measureHolder, coreCount: 3},
 	{name: "holder-3-segmented", measure: (*benchmark).measureHolder, coreCount: 3, path: segmentedPath},

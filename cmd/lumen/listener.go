@@ -12,7 +12,7 @@ import (
 
 const (
 	// requestGracePeriod is how long a connection may wait for its request before a new one can replace it.
-	requestGracePeriod   = 250 * time.Millisecond
+	requestGracePeriod   = time.Second
 	capacityPollInterval = time.Millisecond
 )
 

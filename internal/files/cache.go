@@ -318,7 +318,7 @@ func (m *Memory) getEvictableBytesLocked() int {
 }
 
 func (m *Memory) evictLocked() {
-	for m.getEvictableBytesLocked() > min(m.limit-m.reservedBytes, m.cacheLimit) {
+	for m.getEvictableBytesLocked() > min(m.getContentLimitLocked()-m.reservedBytes, m.cacheLimit) {
 		evictable := &m.evictableData
 		if m.evictableManifests.weight > m.cacheLimit/4 {
 			evictable = &m.evictableManifests

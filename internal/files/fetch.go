@@ -91,6 +91,16 @@ func IsChunkFailure(err error) bool {
 // waitForResult races the holders against a recovery. A failed recovery never replaces their error.
 func (r *Resolver) waitForResult(ctx context.Context, cancel context.CancelFunc, f fetch, results <-chan download.Result) download.Result {
 	defer cancel()
+	select { // Most fetches succeed before they are late, and need no goroutine for a recovery.
+	case result := <-results:
+		if result.Err == nil {
+			return result
+		}
+		failure := make(chan download.Result, 1)
+		failure <- result
+		results = failure
+	case <-f.late.done:
+	}
 	var recovered []byte
 	var recovering sync.WaitGroup
 	recovery := &recovery{resolver: r, fetch: f}

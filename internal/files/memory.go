@@ -18,6 +18,9 @@ const (
 	// MinMemoryLimit holds two chunks in flight and the manifests above them.
 	MinMemoryLimit = 16 << 20
 
+	// streamOverhead is about half of what a stream's connection, goroutines and fetches take. It counts toward the limit, so that
+	// thousands of streams leave the garbage collector room.
+	streamOverhead = 32 << 10
 	// maxReconstructions bounds the memory that decoding parity takes beyond the limit.
 	maxReconstructions = 2
 )
@@ -120,6 +123,11 @@ func (m *Memory) addStreams(count int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.streamCount += count
+}
+
+// getContentLimitLocked returns the part of the limit that is left for content.
+func (m *Memory) getContentLimitLocked() int {
+	return max(m.limit-m.streamCount*streamOverhead, m.limit/2)
 }
 
 // reserve accounts for size bytes outside the cache. A negative size returns them.

@@ -119,7 +119,9 @@ func (m *Memory) recordFetch(size int, fetchTime time.Duration) {
 }
 
 // getStreamBudgetLocked returns how far the reserved bytes may grow through read-ahead.
-func (m *Memory) getStreamBudgetLocked() int { return m.limit/4*3 - m.evictableManifests.weight }
+func (m *Memory) getStreamBudgetLocked() int {
+	return m.getContentLimitLocked()/4*3 - m.evictableManifests.weight
+}
 
 // isUnderPressure reports whether streams are limited to their shares.
 func (m *Memory) isUnderPressure() bool {
@@ -167,7 +169,7 @@ func (m *Memory) computeAllowance(rate *readRate, ownBytes int64) int64 {
 func (m *Memory) computePrefetchAllowance(rate *readRate) int64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	cacheBytes := float64(m.limit - m.reservedBytes)
+	cacheBytes := float64(m.getContentLimitLocked() - m.reservedBytes)
 	if m.reservedBytes <= m.getStreamBudgetLocked()/2 {
 		cacheBytes = float64(m.limit) / 3 * 2
 	}

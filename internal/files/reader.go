@@ -49,6 +49,12 @@ func (r *Resolver) Open(ctx context.Context, item Item) (*Reader, error) {
 	return &Reader{resolver: r, item: item, ctx: ctx, cancel: cancel}, nil
 }
 
+// OpenForTransfers is Open for a file, and for a caller that calls neither ReadAt nor, during another call, Close.
+// It saves the context that those need.
+func (r *Resolver) OpenForTransfers(ctx context.Context, item Item) *Reader {
+	return &Reader{resolver: r, item: item, ctx: ctx, cancel: func(error) {}}
+}
+
 // Size returns the file's size in bytes.
 func (r *Reader) Size() int64 { return r.item.Content.Size }
 

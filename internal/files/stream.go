@@ -263,9 +263,10 @@ func (s *stream) addRange(ctx context.Context, e Extent, readAhead int64) {
 
 // findNextRange returns the extent that follows the stream's ranges. Unless it reaches limit, it ends with a block.
 func (s *stream) findNextRange(ctx context.Context, limit, readAhead int64, rangeSize int) (Extent, error) {
-	startTime := time.Now()
+	if s.item.Content.Link.CID.IsManifest {
+		defer func(startTime time.Time) { s.waitTime += time.Since(startTime) }(time.Now())
+	}
 	e, err := s.resolver.FindAllowedExtent(ctx, s.item, s.next)
-	s.waitTime += time.Since(startTime)
 	e.Length = int(min(int64(e.Length), limit-s.next))
 	if s.next == s.start {
 		if e.Length <= int(min(readAhead, 4*firstRangeSize)) {

@@ -22,11 +22,15 @@ const (
 	shortReserveDivisor = 8
 	// At a limit, a request that has had nothing to send for preemptionDelay yields to a new one.
 	preemptionDelay = 5 * time.Second
+	// Refused clients are told to return at maxRetryRate a second in all, because each costs a connection.
+	maxRetryRate  = 1000
+	maxRetryDelay = 20 * time.Second
 )
 
 var (
-	errBusy      = errors.New("too many requests in progress")
-	errPreempted = fmt.Errorf("%w: the request yielded to a new one after %v without data", download.ErrTimeout, preemptionDelay)
+	errBusy       = errors.New("too many requests in progress")
+	errClientBusy = fmt.Errorf("%w for one client", errBusy)
+	errPreempted  = fmt.Errorf("%w: the request yielded to a new one after %v without data", download.ErrTimeout, preemptionDelay)
 )
 
 // CountAdmissibleRequests returns how many requests fit a resolver with memoryLimit bytes.
@@ -69,7 +73,7 @@ func (a *admission) admit(ctx context.Context, remoteAddress string) (*ticket, c
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if t.client.IsValid() && a.clientCounts[t.client] >= a.clientLimit && !a.preemptLocked(t.client) {
-		return nil, nil, fmt.Errorf("%w: the limit for one client is %d", errBusy, a.clientLimit)
+		return nil, nil, fmt.Errorf("%w: the limit is %d", errClientBusy, a.clientLimit)
 	}
 	if a.count >= a.limit && !a.preemptLocked(netip.Prefix{}) {
 		return nil, nil, fmt.Errorf("%w: the gateway's limit is %d", errBusy, a.limit)
@@ -156,6 +160,22 @@ func (t *ticket) releaseLocked() {
 	if a.clientCounts[t.client]--; a.clientCounts[t.client] == 0 {
 		delete(a.clientCounts, t.client)
 	}
+}
+
+// retrySchedule spreads the retries of refused clients. The zero value is ready to use.
+type retrySchedule struct {
+	mutex sync.Mutex
+	// lastRetryAt is the time that the latest refusal has named.
+	lastRetryAt time.Time
+}
+
+// chooseDelaySeconds returns a value of Retry-After.
+func (s *retrySchedule) chooseDelaySeconds() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delay := min(max(time.Until(s.lastRetryAt), 0)+time.Second/maxRetryRate, maxRetryDelay)
+	s.lastRetryAt = time.Now().Add(delay)
+	return int((delay + time.Second - 1) / time.Second)
 }
 
 // identifyClient returns the addresses of one subscriber, or the zero value for a local client.

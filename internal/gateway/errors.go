@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"strconv"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -92,6 +93,9 @@ func describeError(err error) failure {
 func (g *gateway) sendError(w *response, r *http.Request, err error) {
 	f := describeError(err)
 	w.WriteHeader(f.Status)
+	if f.Status == http.StatusTooManyRequests && !errors.Is(err, errClientBusy) {
+		f.retryAfter = strconv.Itoa(g.retries.chooseDelaySeconds())
+	}
 	if f.retryAfter != "" {
 		w.Header().Set("Retry-After", f.retryAfter)
 	}
@@ -118,8 +122,8 @@ func (g *gateway) sendError(w *response, r *http.Request, err error) {
 		return
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	_ = sendGenerated(w, r, func(output io.Writer) error {
-		_, err := fmt.Fprintln(output, line)
-		return err
-	})
+	w.Header().Set("Content-Length", strconv.Itoa(len(line)+1))
+	if r.Method != http.MethodHead {
+		_, _ = io.WriteString(w, line+"\n")
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"mime"
 	"net/http"
 	"path"
@@ -83,10 +82,7 @@ func selectRanges(w *response, r *http.Request, etag string, size int64) (ranges
 }
 
 func (g *gateway) sendRanges(w *response, r *http.Request, t target, item files.Item, ranges []byteRange) error {
-	reader, err := g.resolver.Open(r.Context(), item)
-	if err != nil {
-		return err
-	}
+	reader := g.resolver.OpenForTransfers(r.Context(), item)
 	defer reader.Close()
 	if err := g.startBody(r.Context(), w, item, reader, ranges); err != nil {
 		return err
@@ -98,7 +94,7 @@ func (g *gateway) sendRanges(w *response, r *http.Request, t target, item files.
 	case 0:
 		return nil
 	case 1:
-		_, err = reader.CopyTo(w, ranges[0].getLength())
+		_, err := reader.CopyTo(w, ranges[0].getLength())
 		return err
 	}
 	return g.sendParts(r.Context(), w, item, reader, ranges)
@@ -208,5 +204,6 @@ func formatETag(item files.Item) string {
 	if cid, ok := item.GetCID(); ok {
 		return `"` + cid.String() + `"`
 	}
-	return fmt.Sprintf(`"%s.%d.%d"`, item.Content.Link.CID, item.Content.Offset, item.Content.Size)
+	content := item.Content
+	return `"` + content.Link.CID.String() + "." + strconv.Itoa(content.Offset) + "." + strconv.FormatInt(content.Size, 10) + `"`
 }

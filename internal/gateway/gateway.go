@@ -44,6 +44,7 @@ type Config struct {
 type gateway struct {
 	resolver                  *files.Resolver
 	admission, probeAdmission *admission
+	retries                   retrySchedule
 	isDenied                  func(catalog.Reference) bool
 	domain                    string
 	logger                    *slog.Logger

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -108,7 +109,9 @@ func (r *response) sendBody(data []byte) (count int, err error) {
 			return count, err
 		}
 	}
-	_ = controller.SetWriteDeadline(time.Time{}) // It must not outlast this write.
+	if r.conn == nil { // In HTTP/2, a deadline would end the stream between two writes.
+		_ = controller.SetWriteDeadline(time.Time{})
+	}
 	return count, nil
 }
 
@@ -137,6 +140,8 @@ func (c *byteCounter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+var generatedWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeSize/4) }}
+
 // sendGenerated sends the body that generate writes, such that a client detects its truncation,
 // even if this process is killed. HTTP/1.0 has no chunked encoding, and wget takes a connection that
 // closes inside a chunk for the end. For those, generate is first called with a *byteCounter, to state the length.
@@ -151,7 +156,10 @@ func sendGenerated(w *response, r *http.Request, generate func(io.Writer) error)
 		}
 		w.Header().Set("Content-Length", strconv.FormatInt(int64(length), 10))
 	}
-	output := bufio.NewWriterSize(w, writeSize/4)
+	output := generatedWriters.Get().(*bufio.Writer)
+	output.Reset(w)
+	defer generatedWriters.Put(output)
+	defer output.Reset(nil)
 	if err := generate(output); err != nil {
 		if w.isStarted {
 			_ = output.Flush() // The body ends where generate left it, and not at an arbitrary byte.
