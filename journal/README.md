@@ -11,6 +11,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [read-order](read-order.md): holders serve the shortest download first, with a rotation for the rest.
 - [read-tail](read-tail.md): where the slowest downloads lost their time.
 - [read-timeouts](read-timeouts.md): timeouts while a holder was up.
+- [repair-packets](repair-packets.md): erasure coding at the end of a download, in place of a retransmission round.
 - [link-estimates](link-estimates.md): three wrong estimates that made long runs slower.
 - [send-ratio](send-ratio.md): staying under 1.5 bytes sent per byte delivered, on any link.
 - [client-memory](client-memory.md): one memory budget, and a cache of blocks.
@@ -20,6 +21,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [hot-keys](hot-keys.md): the first design for many requests to one key.
 - [hot-copies](hot-copies.md): one rule for how many copies a hot chunk gets.
 - [hot-roots](hot-roots.md): serving a hot root without its neighborhood.
+- [full-holders](full-holders.md): holders that are stalled, full or flooded, and why a crowd waits.
 - [cpu-overload](cpu-overload.md): what a process does when it is short of CPU.
 - [retry-storms](retry-storms.md): keeping retries from sustaining an overload.
 

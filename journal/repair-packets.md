@@ -50,4 +50,18 @@ The first change matters most. The holder took the overflow for a slow path, and
 
 ## Results
 
-RESULTS
+Virtual time, readers of 1,000 Mbit/s. Slowdowns are p50 / p90 / p99.
+
+| Run | Rows | Slowdown | Mean | Send ratio |
+|---|---|---|---|---|
+| `peak-cold` on 250 nodes with the reader of a5fea08; seeds 1 and 2, 175 downloads | No | 1.44 / 2.19 / 3.06 | 1.55 | 1.155 |
+| | Yes | 1.40 / 2.16 / 2.78 | 1.48 | 1.170 |
+| `reader-mix` with the new ramp-up and scheduler; seeds 1 to 3, 236 downloads | No | 1.26 / 1.66 / 2.05 | 1.30 | 1.161 |
+| | Yes | 1.19 / 1.52 / 1.88 | 1.21 | 1.175 |
+| The same, and the emulator loses no packet of up to 1,260 bytes | Yes | 1.15 / 1.48 / 1.84 | 1.18 | 1.154 |
+
+The last row bounds what any protection of handshakes, first flights, requests, ACKs and manifests could gain: 0.03, or 0.06 for new readers, where a repeat moves the mean by 0.01 to 0.02.
+Requests are already sent twice, and a lookup asks several nodes at once. A second initiation would double what a new reader's slow uplink has to send first, so we added nothing.
+Response headers are covered by the rows.
+
+The command is `lumen-lab run scenarios/reader-mix.toml --virtual --seed N --set 'clients.downlinks=["1000Mbit"]'`.

@@ -33,4 +33,6 @@ Behind 150 of them, a read of 16 KiB took 6.4 s, and now takes under 2. `TestClo
 No scheduling can admit everyone: a holder cannot tell callers apart before the handshake, and from about 620 dials a second the Busy datagrams of 52 bytes alone fill this link.
 Below that rate it could do better than it does.
 
-**Test.** `TestLastSignerServesReadersDuringAFloodOfDials` in internal/download, expected to fail.
+**Test.** `TestLastSignerServesReadersDuringAFloodOfDials` in internal/download.
+
+**Fixed.** The other cause was an estimate of five times the link. Callers that dial again now also get a share of their own ([full-holders.md](../full-holders.md)).

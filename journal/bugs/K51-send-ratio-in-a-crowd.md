@@ -71,3 +71,5 @@ Two further attempts ran on 4 cores, where the unchanged build sent 1.503 and 1.
 |---|---|
 | No small packet is sent twice while the RTT exceeds 500 ms or dials are backed off | 1.498 |
 | A probe to overloaded peers is hedged after 4 s instead of 2 | 1.490 and 1.507 |
+
+Still open: [full-holders.md](../full-holders.md) has later figures.
