@@ -64,4 +64,8 @@ The last row bounds what any protection of handshakes, first flights, requests, 
 Requests are already sent twice, and a lookup asks several nodes at once. A second initiation would double what a new reader's slow uplink has to send first, so we added nothing.
 Response headers are covered by the rows.
 
+A download's last range still needed a retransmission in 47% of those downloads. It mostly had rows, or had none because the measured loss was above 16%. Of 4,231 responses with rows,
+94% needed no retransmission, and 0.8% lost over 15% of their packets, mostly beside a queue of 20 ms or more. So what remains are overflows at the reader, which no affordable number of rows covers.
+Asking for rows earlier, or for the whole last second, left the mean at 1.20, and raised the send ratio by 0.03 and 0.04.
+
 The command is `lumen-lab run scenarios/reader-mix.toml --virtual --seed N --set 'clients.downlinks=["1000Mbit"]'`.
