@@ -26,6 +26,12 @@ Only a holder of version 3 has hints, so 40% of the manifests come without. Vers
 
 Readers of versions 1 and 2 also ask the nearest wide node for a manifest. On 250 nodes that took it from 126 to 108 ms, and from 112 to 95 ms (31 and 34 downloads).
 
+## A range with the probe
+
+A probe only asks whether a node has the chunk, and the first range follows a round trip later. On a path that has delivered in the last two minutes, the probe now asks for that
+range itself. With running readers only (`reader-mix`, seeds 1 and 2, 213 downloads at 1,000 Mbit/s, then with one minute), the mean slowdown fell from 1.136 to 1.103, at the same
+send ratio of 1.14. Those 100 nodes are the best case: on a new session the body waits for the validation of the address anyway, so among 25,000 nodes it gains nothing.
+
 ## A client's next run
 
 The file of remembered peers now starts with the two nearest wide nodes, and the next run asks them first. Its format is unchanged. In a test with one node at 10 ms and the

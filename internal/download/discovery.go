@@ -262,7 +262,7 @@ func (l *locator) probeCandidate(now time.Time, contact wire.Contact) bool {
 
 // sendProbe asks s whether it has the chunk, and for the other providers.
 func (l *locator) sendProbe(now time.Time, s *source) {
-	get := l.transfer.addProbePayload(s, l.addSuggestionRequest(wire.Get{Providers: true, After: l.search.GetAfter()}))
+	get := l.transfer.addProbePayload(now, s, l.addSuggestionRequest(wire.Get{Providers: true, After: l.search.GetAfter()}))
 	if !s.isQueued() && l.demand.clock.isStalled() && !l.demand.isCopy && slices.ContainsFunc(l.sources, (*source).isQueued) {
 		// The block would count as requested, most likely from a dead node, and the live holder would not be asked in its turn.
 		get.BlockCount = 0

@@ -110,7 +110,7 @@ func (x *exchange) setProgress(expectedBytes, receivedBytes int) {
 
 // addProbePayload makes the lookup a part of the transfer: until a holder has answered, the probes of a
 // stream's first chunk also ask for a block.
-func (f *fetch) addProbePayload(s *source, get wire.Get) wire.Get {
+func (f *fetch) addProbePayload(now time.Time, s *source, get wire.Get) wire.Get {
 	e := f.engine
 	f.coveredSequence = cmp.Or(f.coveredSequence, e.fetchCount)
 	if f.getSize() <= chunk.BlockSize {
@@ -119,6 +119,11 @@ func (f *fetch) addProbePayload(s *source, get wire.Get) wire.Get {
 		if s.damaged.has(0) && f.assembly == nil || f.expectsBody() || e.downlink.isHeldByCap() {
 			get.MaxSize = duplicateSizeLimit
 		}
+	} else if f.mayProbeWithRange(now, s) && e.downlink.admitRequest(now) {
+		first, count := f.getUnrequested().subtract(s.damaged).findRun(f.getRangeBlocks(s))
+		get.FirstBlock = uint16(first)
+		get.BlockCount = uint16(count)
+		get.Hashes = f.needsHashesFrom(s)
 	} else if f.trace.FirstHolder == 0 && f.precedingBytes == 0 && !f.isBulk() && !e.downlink.isHeldByCap() {
 		first, count := f.getUnrequested().subtract(s.damaged).findRun(1)
 		get.FirstBlock = uint16(first)
@@ -132,6 +137,14 @@ func (f *fetch) addProbePayload(s *source, get wire.Get) wire.Get {
 		get.MaxSize = 0
 	}
 	return get
+}
+
+// mayProbeWithRange reports whether s is a measured path with a session, on which a range saves a round trip. On a new
+// session, the body would wait as long for the validation of this node's address.
+func (f *fetch) mayProbeWithRange(now time.Time, s *source) bool {
+	isMeasured := now.Sub(s.path.deliveredAt) < 2*sessionTTL && !s.isRelayed()
+	isNeededNow := f.request.IsUnordered || f.precedingBytes == 0
+	return isMeasured && isNeededNow && f.trace.FirstHolder == 0 && !f.isHot && s.hasRoom(now)
 }
 
 // openExchange sends get to s.

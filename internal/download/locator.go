@@ -43,7 +43,7 @@ type locatorClient interface {
 	isRedundant(*source) bool
 	mayUse(*source) bool
 	// addProbePayload returns probe with the blocks and hashes that it should also ask the source for.
-	addProbePayload(_ *source, probe wire.Get) wire.Get
+	addProbePayload(_ time.Time, _ *source, probe wire.Get) wire.Get
 	// openExchange sends a request, and adds it to the sourceSet.
 	openExchange(time.Time, *source, wire.Get) *exchange
 	// requestAbsenceCheck calls Config.ConfirmAbsence, for locator.receiveAbsence.

@@ -28,12 +28,12 @@ func newLocatorDriver(t *testing.T, nodes ...*modelNode) *locatorDriver {
 	return d
 }
 
-func (*locatorDriver) canServe(s *source) bool                          { return s.state == sourceConfirmed }
-func (d *locatorDriver) isServing(s *source) bool                       { return d.canServe(s) && !s.isOverdue() }
-func (*locatorDriver) isRedundant(*source) bool                         { return false }
-func (*locatorDriver) mayUse(s *source) bool                            { return !s.isRelayed() }
-func (*locatorDriver) addProbePayload(_ *source, get wire.Get) wire.Get { return get }
-func (d *locatorDriver) requestAbsenceCheck()                           { d.absenceCheckCount++ }
+func (*locatorDriver) canServe(s *source) bool                                       { return s.state == sourceConfirmed }
+func (d *locatorDriver) isServing(s *source) bool                                    { return d.canServe(s) && !s.isOverdue() }
+func (*locatorDriver) isRedundant(*source) bool                                      { return false }
+func (*locatorDriver) mayUse(s *source) bool                                         { return !s.isRelayed() }
+func (*locatorDriver) addProbePayload(_ time.Time, _ *source, get wire.Get) wire.Get { return get }
+func (d *locatorDriver) requestAbsenceCheck()                                        { d.absenceCheckCount++ }
 
 func (d *locatorDriver) openExchange(now time.Time, s *source, get wire.Get) *exchange {
 	x := &exchange{source: s, get: get, sentAt: now, size: UnknownSize}
@@ -100,5 +100,19 @@ func TestChunkOfALongDownloadAddsSourcesOnlyWhileTheyAreTheBottleneck(t *testing
 		if count := d.countSources(d.canServe); count != expected {
 			t.Errorf("%d sources with isSourceBound %t, expected %d", count, isSourceBound, expected)
 		}
+	}
+}
+
+func TestProbeAsksForARangeOnlyOnAMeasuredPath(t *testing.T) {
+	holder := newHolder(100 * megabit)
+	m := newModel(t, 100*megabit, holder)
+	for _, isMeasured := range []bool{false, true} {
+		holder.requests = nil
+		m.startFile(1, true)
+		m.finishWithin(5 * time.Second)
+		if probe := holder.requests[0]; !probe.Providers || probe.BlockCount > 1 != isMeasured {
+			t.Errorf("isMeasured %t: the first request asks for %d blocks", isMeasured, probe.BlockCount)
+		}
+		m.now = m.now.Add(time.Second)
 	}
 }
