@@ -60,6 +60,11 @@ A copy asks other copies for blocks without knowing which they have, and a quart
 100 gigabit readers of 20 MB in 4 s had 3.46 / 11.2 and 3.46 / 8.7. The slowest waited 2 to 4 s for a few blocks of one chunk, without a budget for a hedge.
 Hedging the last 1/32 of a download regardless gave 3.62 / 5.4, for 0.02 of the send ratio.
 
+## Five times the load
+
+The *overloaded* run of [read-tail.md](read-tail.md) has 1.30 / 1.55, and had 1.33 / 1.61 at 8cc5136, in one run each. Reachable uplinks of 10 Mbit/s and more are 81 to 90% used in both, so the holders' order has little left to gain.
+What is idle are the uplinks behind NAT, at 15 to 83%. The full `peak-heavy-5x` was not run.
+
 ## Small hot chunks
 
 `hot-key-departures` at half its size sends 1.73 bytes for each one delivered. Of 373 MB beyond the 511 delivered, initiations are 136, at 1.7 for each read of 8 KiB, and packet headers about 90.

@@ -16,14 +16,22 @@ func generateMessage(size int) []byte {
 	return message
 }
 
-// transmit cuts data into packets, and returns what arrives, with the lost bytes zeroed.
+// transmit returns what arrives of data, with the lost bytes zeroed.
 func transmit(data []byte, getPacketSize func() int, isLost func() bool) (arrived []byte, received, missing []Span) {
 	arrived = bytes.Clone(data)
-	for offset := 0; offset < len(data); {
-		packet := Span{offset, min(offset+getPacketSize(), len(data))}
+	received, missing = drawLosses(len(data), getPacketSize, isLost)
+	for _, span := range missing {
+		clear(arrived[span.Start:span.End])
+	}
+	return arrived, received, missing
+}
+
+// drawLosses cuts size bytes into packets, and merges adjacent ones with the same outcome.
+func drawLosses(size int, getPacketSize func() int, isLost func() bool) (received, missing []Span) {
+	for offset := 0; offset < size; {
+		packet := Span{offset, min(offset+getPacketSize(), size)}
 		spans := &received
 		if isLost() {
-			clear(arrived[packet.Start:packet.End])
 			spans = &missing
 		}
 		if last := len(*spans) - 1; last >= 0 && (*spans)[last].End == packet.Start {
@@ -33,7 +41,7 @@ func transmit(data []byte, getPacketSize func() int, isLost func() bool) (arrive
 		}
 		offset = packet.End
 	}
-	return arrived, received, missing
+	return received, missing
 }
 
 // tryTransfer sends message and repair, and reports whether the receiver recovers it.
@@ -112,7 +120,6 @@ func TestChosenRowCountMeetsItsFailureRatio(t *testing.T) {
 		loss Loss
 	}{{16 << 10, Loss{0.03, 1}}, {256 << 10, Loss{0.03, 1}}, {256 << 10, Loss{0.1, 1.1}}, {256 << 10, Loss{0.03, 5}}, {1 << 20, Loss{0.03, 5}}} {
 		code, random := NewCode(test.size), rand.New(rand.NewPCG(1, 2))
-		message := make([]byte, test.size)
 		isInBurst := false
 		isLost := func() bool {
 			if isInBurst {
@@ -126,8 +133,8 @@ func TestChosenRowCountMeetsItsFailureRatio(t *testing.T) {
 		measureFailureRatio := func(rowCount int) float64 {
 			failureCount := 0
 			for range trialCount {
-				_, _, missing := transmit(message, getPacketSize, isLost)
-				_, received, _ := transmit(message[:rowCount*code.rowSize], getPacketSize, isLost)
+				_, missing := drawLosses(test.size, getPacketSize, isLost)
+				received, _ := drawLosses(rowCount*code.rowSize, getPacketSize, isLost)
 				if code.PlanRecovery(missing, received) == nil {
 					failureCount++
 				}
