@@ -60,3 +60,31 @@ Profile-guided optimization, garbage collector settings, fewer ACKs and larger b
 With the grid, the report showed 25% for a machine that was 55% busy by its processes' own CPU times.
 The kernel samples busy time at its ticks, and the work now fell between them. Idle time is measured
 exactly, so the report uses that. `top` still shows too little.
+
+## A second attempt, for half the CPU time
+
+It failed. `peak-small` with 150 nodes and 1.5 downloads a second took 1.9 cores for storage nodes and 1.2 for clients, both at a5fea08 and with
+[runs of packets and CIRCL's X25519](several-cores.md). The two builds ran at the same time, on 5 cores each. Each row is the share of all samples of
+`perf record -e cpu-clock -g` before those changes, on 200 nodes:
+
+| Part | Percent |
+|---|---|
+| The emulator, with its system calls | 28 |
+| Go's scheduler and monitor thread, with the kernel's sleeping and waking | 19 |
+| Transport logic: receiving, ACKs, sending, timers | 19 |
+| Download scheduling; request handlers | 5; 4 |
+| AES, and reading, hashing and copying blocks | 13 |
+| Handshakes | 2 |
+| Garbage collection, stack growth, maintenance, the harness and the rest | 11 |
+
+No function of the product has more than about 2%. A packet costs 38 µs here and 4 µs in a fast transfer, with the same code: a process wakes with cold caches, handles 8 packets,
+and sleeps. The nodes that serve little take 7% in all, so maintenance is not the cause. For 1,000 packets there were 118 passes and 114 socket writes, of which 82 were ACKs, for 14 ranges.
+
+| Option | Outcome |
+|---|---|
+| One record for each run of packets; CIRCL | Samples of ACK handling fell by 42%, of sending by 21%, and of handshakes by 36%. That is 4% of the total, and the report does not show it. CIRCL is now used, for the rate of handshakes. |
+| The ACK of a request waits 3 ms for the response | It removes up to 14 of the 114 writes. No measurable change in CPU time. Kept, since it also saves packets. |
+| No immediate ACK for a gap, and one for 48 packets instead of 16 | 1.8 + 1.2 cores against 1.9 + 1.2, in one run. Not kept: senders of a5fea08 need those timestamps for their estimates. |
+| `GOGC=400` | 1.8 + 1.2 cores against 1.9 + 1.3, in one run. Not worth the memory on a small machine. |
+
+What remains is fewer and larger ranges and bursts, which cost latency and queue, or several nodes in each process of the testbed.
