@@ -65,9 +65,13 @@ func (x *exchange) isStraggler(now time.Time, other *path) bool {
 // isCritical reports whether a part of f that takes remainingTime may delay the stream, given the error of forecasts.
 func (f *fetch) isCritical(remainingTime time.Duration) bool { return remainingTime > f.slackTime*3/4 }
 
-// hasHedgeBudget leaves reservedOverhead to the handshakes of a hot chunk, and of a short download.
+// hasHedgeBudget leaves reservedOverhead to the handshakes of a hot chunk, and of a short download. The
+// last bytes of a longer one need no budget: they are too few to change the send ratio, and decide its time.
 func (f *fetch) hasHedgeBudget() bool {
 	const reservedOverhead, maxShortBytes = 3 * initialOverheadBudget, 1 << 20
+	if f.request.IsUnordered && f.stream.isNearlyComplete() {
+		return true
+	}
 	if f.isHot || f.stream.totalBytes+f.stream.followingBytes < maxShortBytes {
 		return f.engine.overheadBudget > reservedOverhead
 	}

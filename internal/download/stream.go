@@ -27,6 +27,8 @@ type stream struct {
 	startedAt  time.Time
 	// totalBytes counts the bytes of all its fetches so far, and followingBytes those still to start.
 	totalBytes, followingBytes int64
+	// missingBytes counts those of its open fetches, as of the last updateDeadlines.
+	missingBytes int64
 
 	queueEntry
 }
@@ -51,6 +53,7 @@ func (s *stream) updateDeadlines(now time.Time, downlinkRate float64) {
 		f.precedingBytes = missingBytes
 		missingBytes += f.getMissingBytes()
 	}
+	s.missingBytes = missingBytes
 	priority := s.computePriority(missingBytes, downlinkRate*now.Sub(s.startedAt).Seconds())
 	slack := int64(downlinkRate * lookaheadTime.Seconds())
 	if s.followingBytes > 0 {
@@ -112,4 +115,9 @@ func (f *fetch) isUrgent(now time.Time, p *path) bool {
 		isMiddle = now.Sub(s.startedAt) > stallThreshold/2 && s.totalBytes > maxWindow && s.fetches[len(s.fetches)-1] != f
 	}
 	return !f.isHot && !isMiddle && f.getDueTime() < 3*p.roundTrip
+}
+
+// isNearlyComplete reports whether a stream of several chunks lacks under a 32nd of its bytes.
+func (s *stream) isNearlyComplete() bool {
+	return s.followingBytes == 0 && s.totalBytes > 2*chunk.MaxSize && s.missingBytes < s.totalBytes/32
 }
