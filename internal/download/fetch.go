@@ -158,7 +158,6 @@ func (f *fetch) tick(now time.Time) {
 			x.checkDeadlines(now)
 		}
 	}
-	f.revokeLaggingRanges(now)
 	f.clock.addTime(elapsed, f.classifyWait(now))
 	if f.isBehindOwnStream(previousTickAt) {
 		f.clock.restartWait()

@@ -60,7 +60,7 @@ func TestSlowHolderThatAnswersFirstLeavesItsBlocksToPendingOnes(t *testing.T) {
 	}
 }
 
-func TestRangesOfALaggingHolderMoveToAnother(t *testing.T) {
+func TestRangesOfALaggingHolderAreHedgedEarly(t *testing.T) {
 	for name, degrade := range map[string]func(*modelNode){
 		"stalled disk":  func(n *modelNode) { n.isUnresponsive = true },
 		"fallen uplink": func(n *modelNode) { n.actualRate = megabit },
@@ -71,9 +71,21 @@ func TestRangesOfALaggingHolderMoveToAnother(t *testing.T) {
 		m.runFor(testRoundTrip + tickInterval)
 		degrade(lagging)
 		m.finishWithin(time.Second)
-		if trace := m.results[f].Trace; trace.Finish > 600*time.Millisecond || trace.DuplicateBytes > 0 {
-			t.Errorf("%s: the chunk took %v with %d duplicate bytes, expected at most 600 ms and 0", name, trace.Finish, trace.DuplicateBytes)
+		if trace := m.results[f].Trace; trace.Finish > 600*time.Millisecond || trace.DuplicateBytes > 2*chunk.BlockSize {
+			t.Errorf("%s: the chunk took %v with %d duplicate bytes, expected at most 600 ms and 2 blocks", name, trace.Finish, trace.DuplicateBytes)
 		}
+	}
+}
+
+func TestSlowEndOfAFastResponseIsExpectedToLast(t *testing.T) {
+	sentAt := time.Unix(1e9, 0)
+	now := sentAt.Add(600 * time.Millisecond)
+	x := exchange{
+		source: &source{path: &path{roundTrip: 40 * time.Millisecond}}, size: chunk.MaxSize, isUrgent: true, isOverdue: true,
+		sentAt: sentAt, dueAt: sentAt.Add(100 * time.Millisecond), progressAt: now, expectedBytes: 500_000, receivedBytes: 480_000,
+	}
+	if remainingTime, expected := x.estimateRemainingTime(now), now.Sub(x.dueAt); remainingTime < expected {
+		t.Errorf("the remaining time is %v, expected at least the lateness of %v", remainingTime, expected)
 	}
 }
 

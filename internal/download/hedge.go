@@ -78,11 +78,16 @@ func (f *fetch) hasHedgeBudget() bool {
 	return f.engine.overheadBudget > 0
 }
 
-// isTooSlow reports whether x will have taken over a quarter of the timeout, and far longer than the downlink explains.
+// isTooSlow reports whether x will have taken far longer than the downlink explains, and over a quarter of the
+// timeout, or over stallThreshold if it lags at the end of its stream.
 func (x *exchange) isTooSlow(now time.Time) bool {
 	e := x.fetch.engine
 	duration := now.Sub(x.sentAt) + x.estimateRemainingTime(now)
-	return duration > max(x.fetch.request.Timeout/4, unbudgetedHedgeFactor*e.estimateLinkDelay(e.downlink.outstandingBytes))
+	limit := x.fetch.request.Timeout / 4
+	if x.isUrgent && x.lagTime > 0 {
+		limit = min(limit, stallThreshold)
+	}
+	return duration > max(limit, unbudgetedHedgeFactor*e.estimateLinkDelay(e.downlink.outstandingBytes))
 }
 
 // estimateRemainingTime extrapolates the progress of a response that is past its due time, and expects at
@@ -99,5 +104,10 @@ func (x *exchange) estimateRemainingTime(now time.Time) time.Duration {
 		return x.dueAt.Sub(now)
 	}
 	outstandingRatio := min(float64(x.getOutstandingBytes())/float64(x.receivedBytes+1), maxExtrapolation)
-	return max(path.roundTrip, now.Sub(x.progressAt), toDuration(outstandingRatio*(age-path.roundTrip).Seconds()))
+	remainingTime := max(path.roundTrip, now.Sub(x.progressAt), toDuration(outstandingRatio*(age-path.roundTrip).Seconds()))
+	if x.isUrgent && !x.needsSample {
+		// The mean rate hides a source that has slowed down after most of the body.
+		return max(remainingTime, now.Sub(x.dueAt))
+	}
+	return remainingTime
 }

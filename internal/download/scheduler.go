@@ -14,6 +14,8 @@ const (
 	rangeDuration = 15 * time.Millisecond
 	// For lossyRankTime after excess loss, a path ranks behind the others.
 	lossyRankTime = 5 * time.Second
+	// urgentRangeBlocks bounds the ranges at the end of a stream, so that a window overshoots little.
+	urgentRangeBlocks = 32
 	// cpuBoundRangeBlocks is the least range of a CPU-bound process, whose cost is mostly per request.
 	cpuBoundRangeBlocks = 8
 
@@ -161,6 +163,9 @@ func (f *fetch) planAssignment(now time.Time, unrequested blockSet) (best assign
 		blocks := unrequested.subtract(s.damaged)
 		isHedge := blocks.isEmpty()
 		maxCount := f.getRangeBlocks(s)
+		if f.isUrgent(now, s.path) {
+			maxCount = min(maxCount, urgentRangeBlocks)
+		}
 		if isHedge {
 			blocks = f.getHedgeable(now, s)
 		} else if maxCount = min(maxCount, f.countTimelyBlocks(now, s, deadline)); maxCount == 0 {

@@ -1,7 +1,6 @@
 package download
 
 import (
-	"math"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -63,35 +62,4 @@ func (f *fetch) markLaggingRanges(now time.Time) {
 
 func (f *fetch) isLagging(s *source) bool {
 	return f.hasExchange(func(x *exchange) bool { return x.source == s && x.lagTime > 0 })
-}
-
-// revokeLaggingRanges cancels the requests that would delay the stream, and whose blocks other sources can
-// deliver sooner. Unlike a hedge that wastes little, because a lagging source has little in flight.
-func (f *fetch) revokeLaggingRanges(now time.Time) {
-	if f.clock.isStalled() {
-		return // No source delivers, and a hedge keeps both chances.
-	}
-	for index := len(f.exchanges) - 1; index >= 0; index-- {
-		x := f.exchanges[index]
-		hasBarelyBegun := 4*x.receivedBytes <= x.expectedBytes
-		if !f.isCritical(x.lagTime) || !hasBarelyBegun || !f.hasHedgeBudget() {
-			continue
-		}
-		blockCount := f.getUnrequested().union(x.getBlocks().intersect(f.assembly.getMissing())).count()
-		if f.estimateSupplyTime(now, blockCount, x.source)+tickInterval < x.estimateLagTime(now) {
-			x.revoke(now)
-		}
-	}
-}
-
-func (x *exchange) revoke(now time.Time) {
-	path := x.source.path
-	x.limitPathRate(now)
-	// Lost packets leave about a third of the blocks that have begun incomplete.
-	x.fetch.engine.spendOverhead(x.receivedBytes/3 + min(x.getOutstandingBytes(), int(path.rate*path.roundTrip.Seconds())))
-	// The cause is as often another reader's burst as a lasting fall of the rate.
-	path.rate = math.Sqrt(path.rate * x.expectedRate)
-	x.fetch.trace.HedgeCount++
-	x.cancel(now)
-	path.retryAt = now.Add(path.getLatency())
 }
