@@ -204,11 +204,18 @@ func (m *Memory) addPin(s *segment) {
 	m.addPinLocked(s)
 }
 
+// isWorthUnpinning is false while memory is plentiful, and for a segment whose readers' copies would take as much.
+func (m *Memory) isWorthUnpinning(s *segment, readAhead int64) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.reservedBytes > m.getStreamBudgetLocked()/4 && int64(s.weight/s.pinCount) > oversizeFactor*max(readAhead, minReadAhead)
+}
+
 // detachIfOversized returns pinned or, in its place, a copy. A slow reader would otherwise keep the whole
 // segment of a fast one from being evicted.
 func (m *Memory) detachIfOversized(pinned pinnedRange, readAhead int64) pinnedRange {
 	s := pinned.segment
-	if !s.isReadable() || int64(len(s.data)) <= oversizeFactor*max(readAhead, minReadAhead) {
+	if !s.isReadable() || int64(len(s.data)) <= oversizeFactor*max(readAhead, minReadAhead) || !m.isWorthUnpinning(s, readAhead) {
 		return pinned
 	}
 	buffer := chunkbuffer.AcquireSized(pinned.Length)
