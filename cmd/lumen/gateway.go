@@ -34,6 +34,9 @@ const (
 	programMemory = 24 << 20
 	// baseMemory is the runtime's memory without requests, with room for garbage.
 	baseMemory = 8 << 20
+	// burstMemory is for what any load takes: the socket's buffers, hash lists, and recycled buffers of the wrong size.
+	// Without it the collector reaches its CPU limit, and lets the heap exceed the runtime's limit.
+	burstMemory = 28 << 20
 	// requestMemory is what a request and its share of the idle connections take beyond the client's budget.
 	requestMemory = 56 << 10
 	// garbageDivisor leaves the collector one in so many bytes of the client's budget. Content is in pooled buffers, and makes no garbage.
@@ -64,7 +67,7 @@ func (cmd *gatewayCommand) computeLimits() gatewayLimits {
 		// A --max-requests far above the load must not take the memory of the cache.
 		requestCount = min(requestCount, gateway.CountAdmissibleRequests(int(cmd.Memory)))
 		neededMemory := baseMemory + limits.clientMemory + limits.clientMemory/garbageDivisor + int64(requestCount)*requestMemory
-		if neededMemory <= maxRuntimeMemory || limits.clientMemory == lumen.MinMemoryLimit {
+		if neededMemory+burstMemory <= maxRuntimeMemory || limits.clientMemory == lumen.MinMemoryLimit {
 			limits.runtimeMemory = max(neededMemory, maxRuntimeMemory)
 			return limits
 		}
@@ -98,7 +101,7 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limits.runtimeMemory)
 	}
-	if os.Getenv("GOMEMLIMIT") == "" && os.Getenv("GOGC") == "" {
+	if os.Getenv("GOMEMLIMIT") == "" && os.Getenv("GOGC") == "" && limits.clientMemory == int64(cmd.Memory) {
 		debug.SetGCPercent(gatewayGCPercent)
 	}
 	logger := c.newLogger(cmd.LogLevel)

@@ -25,8 +25,8 @@ func TestGatewayRuntimeLimitIsBelowTwiceItsMemory(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	if clientLimit := (&gatewayCommand{Memory: 128 << 20}).computeLimits().clientMemory; clientLimit != 128<<20 {
-		t.Errorf("the client gets %d bytes of 128 MiB", clientLimit)
+	if clientLimit := (&gatewayCommand{Memory: 256 << 20}).computeLimits().clientMemory; clientLimit != 256<<20 {
+		t.Errorf("the client gets %d bytes of 256 MiB", clientLimit)
 	}
 }
 
