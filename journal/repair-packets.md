@@ -32,6 +32,9 @@ In 32 such cases of the `AnyLink` sweep, one run each:
 | Up to 100 ms | 1.20 | 2.22 |
 | And only from 60 Mbit/s (chosen) | 1.17 | 2.11 |
 
+A gateway with 2,000 streams at 50 ms then asked for rows on nearly every range, without any loss: each short stream was near its end, and skipped packet numbers counted as loss.
+The rate in that rule is now one stream's share of the downlink, and a loss under 0.6% gets no rows.
+
 Rows for hot chunks took a crowd of gigabit readers from a mean of 3.42 to 3.30, and its send ratio from 1.37 to 1.42. They stay off.
 
 ## When the rows do not suffice

@@ -20,7 +20,9 @@ const lingerTime = 6 * time.Second
 func (a sendRequest) perform(d *Downloader) {
 	c := call{downloader: d, exchange: a.exchange}
 	if x := a.exchange; x.isUrgent {
-		x.get.RepairRows = d.config.Endpoint.ChooseRepairRows(x.source.contact, x.expectedBytes, d.engine.downlink.getSpareRate())
+		// Among many streams, the others use the time that one waits for a retransmission.
+		streamRate := d.engine.downlink.getSpareRate() / float64(max(len(d.engine.streams.all), 1))
+		x.get.RepairRows = d.config.Endpoint.ChooseRepairRows(x.source.contact, x.expectedBytes, streamRate)
 	}
 	message := wire.Encode(&a.exchange.get)
 	message.IsCrowded = a.exchange.fetch.isHot

@@ -17,6 +17,8 @@ const (
 	// A slower link reads in short ranges, whose rows are up to half of their size, and has no send ratio to spare.
 	minRepairWindow    = 512 * fec.PacketSize
 	maxRepairRoundTrip = 100 * time.Millisecond
+	// The numbers that senders skip look like a loss of up to minRepairLoss.
+	minRepairLoss = 0.006
 
 	// gapMemory is the number of packets over which a gapMeter averages.
 	gapMemory = 4096
@@ -94,7 +96,7 @@ func (e *Endpoint) ChooseRepairRowCount(key [32]byte, size int, downlinkRate flo
 
 	isSlow := downlinkRate*min(roundTrip, maxRepairRoundTrip).Seconds() < minRepairWindow
 	// Loss above the random loss is congestion, which more packets would only increase.
-	if isSlow || loss.Ratio > 1.5*maxRandomLoss {
+	if isSlow || loss.Ratio < minRepairLoss || loss.Ratio > 1.5*maxRandomLoss {
 		return 0
 	}
 	code := fec.NewCode(size)

@@ -118,7 +118,7 @@ func TestRepairRowsFollowTheMeasuredLoss(t *testing.T) {
 		down             netem.Direction
 		minRows, maxRows int
 	}{
-		"no loss":     {netem.Direction{}, 0, 4},
+		"no loss":     {netem.Direction{}, 0, 0},
 		"random loss": {netem.Direction{Loss: 0.03}, 7, 12},
 		"bursts":      {netem.Direction{BurstLoss: 0.03, BurstLength: 4}, 15, 25},
 	} {
