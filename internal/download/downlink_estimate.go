@@ -171,7 +171,8 @@ func (d *downlink) updateCapacity(rate float64, elapsed time.Duration) {
 // updateGain lowers the gain while the link is full and has a queue, and raises it while requests
 // wait somewhere else. A queue at a rate well below the capacity is another flow's.
 func (d *downlink) updateGain(rate float64, elapsed time.Duration) {
-	if !d.interval.isLimited {
+	// The ramp-up has a gain of its own.
+	if !d.interval.isLimited || d.getExpectedCapacity() > d.capacity {
 		d.limitedTime = 0
 		return
 	}

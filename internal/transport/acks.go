@@ -12,6 +12,9 @@ const (
 	maxPacketsPerAck = 64
 	minAckDelay      = 5 * time.Millisecond
 	maxAckDelay      = 25 * time.Millisecond
+	// The ACKs of gaps and of packetsPerAck are at least one in ackSpacingDivisor of the RTT apart, up to minAckDelay.
+	// A download of 1,000 Mbit/s with 3% loss would otherwise need an uplink of 5 Mbit/s for them.
+	ackSpacingDivisor = 8
 	// responseAckDelay is how long the ACK of a request waits to share a datagram with the response. The peer's
 	// probe timeout has a margin of 10 ms.
 	responseAckDelay = 3 * time.Millisecond
@@ -35,7 +38,9 @@ type ackState struct {
 	// pendingCount is the number of ack-eliciting packets since the last ACK.
 	pendingCount int
 	deadline     instant
-	hasNewGap    bool
+	// sentAt is the time of the last ACK.
+	sentAt    instant
+	hasNewGap bool
 	// hasNewRequest is set from the arrival of a request without a body to the addPackets of its packet.
 	hasNewRequest bool
 	// hasPing is set while a PING is unacknowledged.
@@ -108,8 +113,10 @@ func (a *ackState) addPackets(numbers span, now instant, isAckEliciting, ackNow 
 	*lowest = min(*lowest, int32(number))
 	a.pendingCount += numbers.end - numbers.start
 	switch {
-	case a.hasNewGap || a.pendingCount >= packetsPerAck || ackNow && !a.hasNewRequest:
+	case ackNow && (a.hasNewGap || !a.hasNewRequest):
 		a.deadline = now
+	case a.hasNewGap || a.pendingCount >= packetsPerAck:
+		a.deadline = min(a.deadline, max(now, a.sentAt+min(rtt/ackSpacingDivisor, minAckDelay)))
 	case ackNow:
 		a.deadline = min(a.deadline, now+responseAckDelay)
 	}
@@ -130,5 +137,6 @@ func (a *ackState) appendAck(buffer []byte, now instant) []byte {
 	first := a.received.findSpan(int(slices.Min(a.lowestNew[:])) + 1)
 	frame := ackFrame{uint32(a.largestReceivedAt.Microseconds()), now - a.largestReceivedAt, a.received[first:], now < a.sharedUntil}
 	a.pendingCount, a.hasNewGap, a.hasPing, a.lowestIndex = 0, false, false, (a.lowestIndex+1)%ackRepeatCount
+	a.sentAt = now
 	return frame.appendTo(buffer)
 }
