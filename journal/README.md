@@ -14,6 +14,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [repair-packets](repair-packets.md): erasure coding at the end of a download, in place of a retransmission round.
 - [link-estimates](link-estimates.md): three wrong estimates that made long runs slower.
 - [send-ratio](send-ratio.md): staying under 1.5 bytes sent per byte delivered, on any link.
+- [ramp-up](ramp-up.md): how a new reader learns its link, and what a policer may drop meanwhile.
 - [client-memory](client-memory.md): one memory budget, and a cache of blocks.
 
 ## Popular content and overload

@@ -53,3 +53,8 @@ So the case stays open. The window that is in flight when the burst ends, about 
 **Failed attempt.** Without the bound of 70%, an outage of 120 or 250 ms made 3 MB at 200 Mbit/s five times slower than before (`TestShortOutageKeepsAShareOfTheLinkRate`).
 
 **Cost.** With the bound, an outage of 60 to 250 ms makes a new reader's download of 3 MB up to a quarter slower than before.
+
+## The rate between drops
+
+The reader now [measures the policer's rate](../ramp-up.md) within a few packets of the burst's end, which replaces the rule above (`TestEndOfABurstGivesThePolicersRateAtOnce`,
+`TestShortOutageKeepsTheCapacity`). In three runs of 30 links with long bursts, 0 to 3 exceeded 1.5, by at most 0.08, against 7 and up to 1.79 before. Downloads under 1 MB are unchanged, and stay open.
