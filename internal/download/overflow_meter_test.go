@@ -44,6 +44,13 @@ func TestFastTrainDuringAnOverflowRestoresTheCapacity(t *testing.T) {
 	}
 }
 
+func TestFastTrainCountsAfterAFalseWitness(t *testing.T) {
+	d := newPolicedDriver()
+	d.sourceLoss.refutedAt = d.getTime()
+	d.receiveTrain(new(path), 2*chunk.BlockSize, 100*megabit, 0)
+	assertRateWithin(t, "the expected rate", d.getRate(), 70*megabit, 100*megabit)
+}
+
 func TestShortOutageKeepsTheCapacity(t *testing.T) {
 	d := newLinkDriver(20e6)
 	paths := []*path{{}, {}, {}, {}, {}, {}}

@@ -38,8 +38,9 @@ func (d *downlink) observePathLoss(now time.Time, p *path, packetCount, missedCo
 	if p.receivedBytes >= minTrainBytes {
 		d.rampUp.observeTrain(p.uplinkRate) // A busy source sends whole blocks in turn.
 	}
-	if missedCount == 0 && d.overflow.isRefuted() && now.Sub(s.refutedAt) >= refutationTTL {
-		// Even a path that has just lost packets is a witness then, as after an outage.
+	// Such strong evidence counts from a path that has just lost packets, as after an outage, or just after a false witness.
+	isCredible := now.Sub(s.refutedAt) >= refutationTTL || now.Sub(p.lossyAt) >= pathLossTTL
+	if missedCount == 0 && isCredible && d.overflow.isRefuted() {
 		p.losses = lossWindow{}
 		s.witnessedAt, p.witnessedAt = now, now
 		s.debt = max(s.debt, d.lossLimiter.excessCount)

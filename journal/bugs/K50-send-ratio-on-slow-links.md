@@ -57,4 +57,4 @@ So the case stays open. The window that is in flight when the burst ends, about 
 ## The rate between drops
 
 The reader now [measures the policer's rate](../ramp-up.md) within a few packets of the burst's end, which replaces the rule above (`TestEndOfABurstGivesThePolicersRateAtOnce`,
-`TestShortOutageKeepsTheCapacity`). In three runs of 30 links with long bursts, 0 to 3 exceeded 1.5, by at most 0.08, against 7 and up to 1.79 before. Downloads under 1 MB are unchanged, and stay open.
+`TestShortOutageKeepsTheCapacity`). In four runs of 30 links with long bursts, 0 to 3 exceeded 1.5, by at most 0.12, against 7 and up to 1.79 before. Downloads under 1 MB are unchanged, and stay open.
