@@ -39,6 +39,8 @@ The lost chunks of the full test were not compared with a5fea08; in the small on
 
 ## The reserve
 
+[unequal-disks.md](unequal-disks.md) has since moved most of it to the nodes that join a filled network.
+
 Uploads stop at 90% of the quota, or of what the disk leaves. A loss of 40% leaves 7.7% of the chunks at one replica and 23% at two, so bringing them to 3 takes
 6.9% of a network that was 90% full.
 
