@@ -28,10 +28,11 @@ const (
 func (s *Store) runMonitor(ctx context.Context) {
 	var cursor chunk.Key
 	probedAt := time.Now()
-	if !s.WaitForIndex(ctx) {
-		return
+	interval := monitorInterval
+	if s.GetIndexError() != nil {
+		interval = 0 // Open has computed the disk's capacity from only some of the chunks.
 	}
-	for interval := monitorInterval; sleep(ctx, interval); {
+	for s.WaitForIndex(ctx) && sleep(ctx, interval) {
 		s.files.CloseFiles() // An open file keeps its space after it is deleted.
 		interval = monitorInterval
 		if err := s.change(chunk.Key{}, s.probeWrites); errors.Is(err, fs.ErrNotExist) {
