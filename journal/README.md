@@ -38,6 +38,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 ## Storage and repair
 
 - [store-format](store-format.md): how replicas are kept on disk.
+- [large-nodes](large-nodes.md): parts with saved listings, packed indexes and incremental upkeep, for 5 million chunks.
 - [damaged-replicas](damaged-replicas.md): keeping a damaged replica, and rewriting it.
 - [parity](parity.md): parity across the chunks of a file.
 - [repair-policy](repair-policy.md): when to replace an absent holder.
@@ -85,6 +86,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [uplink-estimate](uplink-estimate.md): one owner for that estimate.
 - [reordering](reordering.md): reordered packets that counted as lost.
 - [reachability](reachability.md): a route for every caller, behind real NATs.
+- [large-networks](large-networks.md): the routing table, provider tables and `network repair` at 100,000 nodes.
 - [membership](membership.md): noticing neighbors' joins and departures, and healing partitions.
 
 ## Formats and interfaces

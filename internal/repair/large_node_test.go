@@ -47,18 +47,18 @@ func (s slowListingFS) ListDirectory(path string, visit func(string) bool) error
 }
 
 func TestHolderDeniesNothingUntilItHasListedItsFiles(t *testing.T) {
-	const listingTime = 20 * time.Minute
+	const listingTime = 4 * time.Minute
 	runNetwork(t, 5, 0, repair.Config{}, func(n *network) {
 		kept, signers := n.Save(n.client, n.MakeData(100))
 		deleted, _ := n.Save(n.client, n.MakeData(100))
-		time.Sleep(5 * time.Minute)
+		time.Sleep(time.Minute)
 		holder := signers[0]
 		requireSuccess(n.t, holder.Close())
 		requireSuccess(n.t, os.Remove(findChunkPath(holder, deleted.Key)))
 		holder.Options.Config.FS = slowListingFS{holder.Options.Config.FS, listingTime}
 		n.Start(holder)
 
-		time.Sleep(listingTime - 2*time.Minute)
+		time.Sleep(listingTime - time.Minute)
 		status := holder.GetStatus()
 		isIndexing := slices.ContainsFunc(status.Problems, func(problem node.Problem) bool { return problem.Code == "storage_indexing" })
 		if !isIndexing || status.AcceptsChunks || status.CaughtUp || status.StorageError != nil || status.ProviderRecordCount != 10 {
@@ -68,7 +68,7 @@ func TestHolderDeniesNothingUntilItHasListedItsFiles(t *testing.T) {
 			n.t.Errorf("the holders are %v, expected 5, of which one is unreachable", health.Holders)
 		}
 
-		time.Sleep(7 * time.Minute)
+		time.Sleep(6 * time.Minute)
 		n.assertHolders(kept.Key, 5, 5)
 		n.waitForReplicas(deleted.Key, 5, 0)
 	})
