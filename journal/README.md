@@ -11,6 +11,8 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [read-order](read-order.md): holders serve the shortest download first, with a rotation for the rest.
 - [read-tail](read-tail.md): where the slowest downloads lost their time.
 - [read-timeouts](read-timeouts.md): timeouts while a holder was up.
+- [dial-budget](dial-budget.md): how many new peers a reader behind NAT may dial.
+- [first-block](first-block.md): the round trips before a download reaches its holders.
 - [repair-packets](repair-packets.md): erasure coding at the end of a download, in place of a retransmission round.
 - [link-estimates](link-estimates.md): three wrong estimates that made long runs slower.
 - [send-ratio](send-ratio.md): staying under 1.5 bytes sent per byte delivered, on any link.
@@ -105,6 +107,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [idle-cost](idle-cost.md): the memory and traffic of an idle node.
 - [density](density.md): the same with voters and soft records.
 - [cpu-per-packet](cpu-per-packet.md): CPU time per packet.
+- [several-cores](several-cores.md): one process on several cores, and the limit at 4.5 Gbit/s.
 - [mass-join](mass-join.md): costs that grow with the network.
 - [traffic-budget](traffic-budget.md): a monthly budget, and a survey of the network.
 
