@@ -114,7 +114,8 @@ func (f *fetch) isUrgent(now time.Time, p *path) bool {
 	if !f.request.IsUnordered {
 		isMiddle = now.Sub(s.startedAt) > stallThreshold/2 && s.totalBytes > maxWindow && s.fetches[len(s.fetches)-1] != f
 	}
-	return !f.isHot && !isMiddle && f.getDueTime() < 3*p.roundTrip
+	// Each stream has only its share of the downlink.
+	return !f.isHot && !isMiddle && f.getDueTime() < 3*p.roundTrip/time.Duration(len(f.engine.streams.all))
 }
 
 // isNearlyComplete reports whether a stream of several chunks lacks under a 32nd of its bytes.
