@@ -24,6 +24,9 @@ const (
 	// at least exhaustiveSearchWidth, and past all full tables, over which its records can have spilled.
 	quickSearchWidth      = 6
 	exhaustiveSearchWidth = 3 * routing.NeighborhoodSize
+	// Any of the 20 closest nodes has the records, and after a mass crash a lookup of them all takes seconds. So the
+	// first nodes are asked after quickLookupTime.
+	quickLookupTime = 500 * time.Millisecond
 	// listingHedgeDelay is when a further node is asked although others have not answered.
 	listingHedgeDelay = 200 * time.Millisecond
 	listingTimeout    = 10 * time.Second
@@ -56,7 +59,16 @@ func (n *Node) searchParityLists(ctx context.Context, query parity.Query, isAuth
 	search := &listSearch{node: n, query: query, isAuthorizedOnly: isAuthorizedOnly, hasAnswered: make(map[identity.NodeID]bool)}
 	defer search.requests.Wait()
 	defer cancel()
-	closest, err := n.finder.EstimateClosest(ctx, identity.NodeID(query.Manifest))
+	lookupCtx, cancelLookup := context.WithTimeout(ctx, quickLookupTime)
+	defer cancelLookup()
+	closest, err := n.finder.EstimateClosest(lookupCtx, identity.NodeID(query.Manifest))
+	if err != nil && lookupCtx.Err() != nil {
+		// If the nodes that have answered so far fail, the complete lookup decides.
+		if found, _ := search.askInOrder(ctx, closest[:min(len(closest), quickSearchWidth/2)]); len(found) > 0 {
+			return found, nil
+		}
+		closest, err = n.finder.EstimateClosest(ctx, identity.NodeID(query.Manifest))
+	}
 	if err != nil {
 		return nil, wrapTimeout(ctx, err)
 	}
