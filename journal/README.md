@@ -32,6 +32,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 
 - [placement](placement.md): which nodes hold a chunk.
 - [placement-by-capacity](placement-by-capacity.md): choosing fast holders by their measured uplinks.
+- [unequal-disks](unequal-disks.md): placing by capacity, what fast disks hold, and the repair reserve.
 - [upload-pipeline](upload-pipeline.md): filling the uploader's uplink.
 - [upload-slots](upload-slots.md): keeping slow writers from blocking a holder.
 - [provider-records](provider-records.md): provider records as soft state.
