@@ -89,6 +89,7 @@ With 1,000 real processes on 32 cores, at deb4140b, seed 1, shortened and withou
 | `peak-filled-gigabit`, 55 s | 409 | **1.43 / 3.13** | 58 / 234 | **0.54** | 78% busy; 635,000 packets dropped |
 
 No upload was refused, but these runs ended at 92% full, not 94%. The slowest gigabit downloads lost their time in stalls and in the tail, not in finding holders.
+In a run of 30 s on 120 nodes in virtual time, uploads had 0.63 of the uplink on filled disks, and 0.66 on empty ones both before and after this change. So filled disks explain only a small part of that miss.
 
 ## Durability
 
