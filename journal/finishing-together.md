@@ -81,6 +81,9 @@ the reconstruction won in 7. Readers without a table of the whole network, which
 The send ratio rose by 0.035 to 0.05, and the mean moved by -0.027 in one pair of runs and +0.004 in the next. So the old, later signal stays, and only the early fetch of the parity was kept.
 Parity can compete only if its holders arrive with the manifest, and the scheduler assigns its blocks like any others.
 
+After a fifth of 300 nodes crashed, the slowest downloads did wait for parity. Their readers spent 2 to 4 s on the lookup for its list, which awaited the crashed nodes. They now ask the nodes
+that have answered after 500 ms. One run of 60 downloads went from 1.49 / 4.19 to 1.43 / 2.92, so the goal of 2 at p99 is still missed. The rest have several late chunks, whose live holders are home nodes.
+
 ## Long, fast paths
 
 A holder's window is now up to 16 MiB, and a long download adds sources while their windows are full and the downlink is not. For 1 GB from 5 nodes at 10 Gbit/s, 50 ms and 3% loss, in virtual time,
