@@ -44,6 +44,18 @@ that never pauses about a quarter of its speed from its 10th to its 30th second.
 The files of 1 GB still took 1.75 dials a chunk at the limit, since a range that one lost packet had made overdue counted as a missing source. Without that, the slowest
 of 3 took 11.3 s. Leaving entries to a long download's later chunks made that 11.0 s, and the median 9.6 s instead of 10.7; by itself it gained next to nothing (16.5 s).
 
+## On real processes
+
+`peak-gigabit-new-peers` makes each reader forget its sessions and its NAT entries' addresses before a download. It ran once, at seed 1, on 1,000 nodes and 32 cores, with 119 downloads of about 220 MB.
+The control is the same build with a fixed limit, and without the division among fetches. Slowdowns are p50 / slowest.
+
+| Build | Reachable | Cone NAT | Strict NAT | Slowest holder search of a file, p90 |
+|---|---|---|---|---|
+| Fixed limit | 1.56 / 7.7 | 2.89 / 8.8 | 3.02 / 8.0 | 8.7 s |
+| Chosen design | 1.38 / 2.9 | 1.27 / 2.7 | 1.47 / 4.6 | 1.1 s |
+
+The control's median matches the 2.9 of 25,000 nodes. Both runs miss the goals, and the host delayed 1% of their packets by over 36 and 23 ms. The slowest holder search still took 8 s, which was not traced.
+
 ## What failed
 
 - **Exempting a stalled fetch.** After an overflow every fetch stalls, and their searches filled the transport's queue. The slowest file took 29 s instead of 25.
