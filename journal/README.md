@@ -10,6 +10,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [reader-model](reader-model.md): one model of supply and of the downlink, in place of a flag for each symptom.
 - [read-order](read-order.md): holders serve the shortest download first, with a rotation for the rest.
 - [read-tail](read-tail.md): where the slowest downloads lost their time.
+- [finishing-together](finishing-together.md): dividing ranges by their predicted finishing time, and ready queues for thousands of streams.
 - [read-timeouts](read-timeouts.md): timeouts while a holder was up.
 - [dial-budget](dial-budget.md): how many new peers a reader behind NAT may dial.
 - [first-block](first-block.md): the round trips before a download reaches its holders.
