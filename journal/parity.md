@@ -131,3 +131,18 @@ only if their positions lie in that page's range, which no link or file of anoth
 ## Not built
 
 Nodes do not reconstruct. They cannot tell which manifest a lost chunk belongs to.
+
+## The cost of encoding
+
+Parity was the largest single part of `put`, 14% of its CPU time. The library's `EncodeIdx` uses no kernel for several rows, so the first guess was a missing GFNI path.
+The limit was memory instead: the six rows have 24 MiB, and an XOR alone into them costs 0.58 s/GB. CPU seconds per GB of content, on a busy AMD EPYC:
+
+| Members in one pass, with tiles of 64 KiB | With GFNI | AVX2 |
+|---|---|---|
+| 1, by `EncodeIdx` | 1.30 | 1.31 |
+| 1, by `Encode` into a tile and an XOR | 1.01 | 1.12 |
+| 2 | 0.40 | 0.64 |
+| **4** | 0.29 | 0.43 |
+
+Three of four members then have to be copied, which takes 12 MiB. In a profile of `put`, encoding fell to 9%; the whole command's time did not change beyond its noise.
+What remains is the transport (25%), reading the file twice (12%), three passes of BLAKE3 (10%) and the scheduler (10%). For files of 20 MB, the search for a nonce is another quarter, and the hash library has no kernel for many nonces.
