@@ -44,3 +44,5 @@ gateway's tar. 200 `cat` commands of 20 MB each took their node to 267 MB.
 
 The price is one more copy of each byte and a fuller cache: `cat` of 200 MB went from 0.98 to 1.2 s of
 CPU, and from 86 to 130 MB. `get` went from 90 to 158 MB, because its window doubled.
+
+[read-ahead](read-ahead.md) later replaced the equal shares of streams.

@@ -312,3 +312,20 @@ func TestCrowdOfFastClientsTakesTurnsWithLargeRanges(t *testing.T) {
 		}
 	})
 }
+
+func TestRetriesOfManyRefusedClientsAreSpread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var schedule retrySchedule
+		countsByDelay := make(map[int]int)
+		for range 30_000 {
+			countsByDelay[schedule.chooseDelaySeconds()]++
+		}
+		if len(countsByDelay) != 20 || countsByDelay[1] != maxRetryRate || countsByDelay[19] != maxRetryRate {
+			t.Errorf("got %v, expected %d refusals for each delay of 1 to 19 s, and the rest at 20 s", countsByDelay, maxRetryRate)
+		}
+		time.Sleep(maxRetryDelay)
+		if delay := schedule.chooseDelaySeconds(); delay != 1 {
+			t.Errorf("the delay is %d s after the overload, expected 1", delay)
+		}
+	})
+}

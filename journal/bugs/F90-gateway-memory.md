@@ -7,3 +7,4 @@
 - **Cost.** More garbage collection, and below about 120 MiB a smaller cache. Under that load, 32 to 64 MiB took two to three times as long as 128, on a shared machine.
 - **Open** below 32 MiB: the peak was 69 MiB for 16. The idle process has 25 MiB, and the smallest cache 16, which is over 32 already. Refusing such values was tried (14a325f) and undone: a gateway that worked would not start after its upgrade, which is worse than 40 MiB too much.
 - **Tests.** `TestGatewayRuntimeLimitIsBelowTwiceItsMemory` checks the limits, and not a process. `TestSmallestGatewayIsBelowTwiceItsMemory` is expected to fail.
+- **Later.** With buffers for several receiving cores and 200 fast readers, the peaks are 244 MiB for 128, 120 for 64, 89 for 48, 79 for 32 and 88 for 16, so it is open below 48 MiB. The executable has 23 MiB, and the collector, at its CPU limit, lets the heap overshoot. See [gateway-load](../gateway-load.md).
