@@ -11,7 +11,7 @@ import (
 
 func TestHashesCrossTheSocketOnlyOnRequest(t *testing.T) {
 	store, data := new(filestest.Store), filestest.MakeData(3*chunk.BlockSize, 1)
-	client, _ := startServer(t, store, nil)
+	client, _ := startServer(t, store, map[string]Handler{})
 	_, hashes := chunk.HashBlocks(data)
 	for needsHashes, expected := range map[bool][]byte{true: hashes, false: nil} {
 		request := download.Request{Key: store.Add(data), Size: len(data), Length: chunk.BlockSize, NeedsHashes: needsHashes}

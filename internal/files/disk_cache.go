@@ -20,13 +20,16 @@ func (r *Resolver) WithDiskCache(cache *diskcache.Cache) *Resolver {
 	return cached
 }
 
+// mayReadDisk is false until the network has answered, because a client that has met no peer knows of no takedown.
+func (r *Resolver) mayReadDisk() bool { return r.diskCache != nil && r.hasContact.Load() }
+
 func (e Extent) getDiskRange() diskcache.Range {
 	return diskcache.Range{Key: e.Link.CID.Key, ChunkSize: e.Link.Size, Offset: e.Offset, Length: e.Length}
 }
 
 // cutAtDiskFile returns the longest prefix of e that one file of the disk cache has, or that none has.
 func (r *Resolver) cutAtDiskFile(e Extent) (_ Extent, isCached bool) {
-	if r.diskCache != nil {
+	if r.mayReadDisk() {
 		e.Length, isCached = r.diskCache.MeasurePrefix(e.getDiskRange())
 	}
 	return e, isCached
@@ -35,7 +38,7 @@ func (r *Resolver) cutAtDiskFile(e Extent) (_ Extent, isCached bool) {
 // findOnDisk returns the range of the disk cache that is e, whose size may be unknown.
 func (r *Resolver) findOnDisk(e Extent) (_ diskcache.Range, isFound bool) {
 	switch {
-	case r.diskCache == nil:
+	case !r.mayReadDisk():
 		return diskcache.Range{}, false
 	case e.Link.Size == download.UnknownSize:
 		return r.diskCache.FindWhole(e.Link.CID.Key)

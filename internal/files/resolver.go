@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -32,7 +33,9 @@ type Resolver struct {
 	timeout time.Duration
 	memory  *Memory
 	// diskCache may be nil.
-	diskCache  *diskcache.Cache
+	diskCache *diskcache.Cache
+	// hasContact is set once the network has answered a fetch.
+	hasContact atomic.Bool
 	traversals *traversalDetector
 	// prefetchStreamID serves the prefetches of trees in order, with one share of the downlink for all of them.
 	prefetchStreamID uint64
@@ -142,6 +145,9 @@ func (r *Resolver) startSegmentFetch(ctx context.Context, s *segment, f fetch) (
 	return func() {
 		var content segmentContent
 		data, err := wait()
+		if err == nil || errors.Is(err, download.ErrNotFound) {
+			r.hasContact.Store(true)
+		}
 		if err == nil {
 			content, err = r.decodeSegment(f.Link, data)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/diskcache"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
 	"github.com/lumen-archive/lumen/internal/takedown"
@@ -48,12 +49,19 @@ func TestDiskCacheReplacesHoldersButNotVerificationOrTakedowns(t *testing.T) {
 			return response.Code, store.BlockCount.Swap(0)
 		}
 		_, rangeBlockCount := readAfterRestart(1e6, 5e6)
-		if _, count := readAfterRestart(0, len(data)); rangeBlockCount+count != int64(chunk.CountBlocks(len(data)))+1 {
-			t.Errorf("fetched %d and %d blocks, expected each block and the manifest once", rangeBlockCount, count)
+		if _, count := readAfterRestart(0, len(data)); rangeBlockCount+count != int64(chunk.CountBlocks(len(data)))+2 {
+			t.Errorf("fetched %d and %d blocks, expected each block once, and the manifest after each start", rangeBlockCount, count)
 		}
-		if status, count := readAfterRestart(777, len(data)-1); status != http.StatusPartialContent || count > 0 {
-			t.Errorf("status %d with %d blocks fetched, expected 206 with none", status, count)
+		if status, count := readAfterRestart(777, len(data)-1); status != http.StatusPartialContent || count > 1 {
+			t.Errorf("status %d with %d blocks fetched, expected 206 with only the manifest", status, count)
 		}
+
+		// A client that has met no peer knows of no takedown.
+		store.BeforeFetch = func(context.Context, download.Request) error { return download.ErrTimeout }
+		if status, _ := readAfterRestart(0, len(data)); status != http.StatusGatewayTimeout {
+			t.Errorf("status %d without contact with the network, expected 504", status)
+		}
+		store.BeforeFetch = nil
 
 		store.blocked = []takedown.Ranges{takedown.NewRanges([]takedown.Range{takedown.NewRange(chunk.Sum(data[:chunk.MaxSize]), 0, chunk.MaxSize)})}
 		if status, _ := readAfterRestart(0, len(data)); status != http.StatusUnavailableForLegalReasons {
