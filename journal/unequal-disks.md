@@ -130,6 +130,9 @@ The relay states a 16-bit hash of the address that it sees. Unlike a machine ID,
 
 With one reachable host of 3 disks and one behind NAT of 4, among 30 real processes, a5fea08 gave two receipts of one host to 52 of the first 200 chunks. This build gave none. It did for 12 of the last 17, from 87% full, as other hosts ran out of room.
 
+The planner puts a holder's host before full nodes, which is right for a missing replica and wrong for a move. Among 36 real processes that were over 90% full,
+nodes handed replicas to a second disk of a co-holder. A move now requires a new host, unless the moving node shares its host with a co-holder already.
+
 ## A wrong guess
 
 Large reachable disks got a third of their share in the first test of whole nodes, although the model was right. A session keeps the record of its handshake, and each answer restored that

@@ -55,6 +55,21 @@ func computeOverlap(contact *wire.Contact, holders []wire.Contact) (greatest ove
 	return greatest
 }
 
+// SharesHost reports whether another of holders is on the host of contact.
+func SharesHost(contact wire.Contact, holders []wire.Contact) bool {
+	return computeOverlap(&contact, holders) == hostOverlap
+}
+
+// selectNewHosts returns the first of targets on each host that none of holders is on.
+func selectNewHosts(targets, holders []wire.Contact) (selected []wire.Contact) {
+	for _, target := range targets {
+		if !SharesHost(target, holders) && !SharesHost(target, selected) {
+			selected = append(selected, target)
+		}
+	}
+	return selected
+}
+
 // HasFewHosts reports whether so many of closest share hosts that a writer has to look for others beyond them.
 func HasFewHosts(closest []wire.Contact) bool {
 	var hosts [2 * ReplicaCount]wire.HostTag

@@ -52,3 +52,21 @@ func TestDisksOfOneHostShareNoChunkWhileOtherHostsExist(t *testing.T) {
 		}
 	}
 }
+
+// Two holders that move their replicas at once each need two copies.
+func TestMoveHasOneTargetOnEachNewHost(t *testing.T) {
+	const hostCount, holderCount = 6, 3
+	input := makeInput(0, MinLargeChunkSize)
+	input.Attached = nil
+	for index := range input.Reachable {
+		input.Reachable[index].Address = makeAddress(10, byte(index%hostCount), 0, 1)
+	}
+	for _, contact := range input.Reachable[:holderCount] {
+		input.Holders = append(input.Holders, Holder{Contact: contact, State: Verified})
+	}
+	input.Goal.RequiresNewHost = true
+	targets := PlanCopies(input).Targets
+	if count := countHosts(slices.Concat(targets, input.Reachable[:holderCount])); len(targets) != hostCount-holderCount || count != hostCount {
+		t.Errorf("%d targets and the holders are on %d hosts, expected %d and %d", len(targets), count, hostCount-holderCount, hostCount)
+	}
+}

@@ -49,6 +49,8 @@ type Goal struct {
 	Spreads bool
 	// RequiresHomeNode asks for a further copy, on a node that is not always-on, of a chunk that has Count replicas.
 	RequiresHomeNode bool
+	// RequiresNewHost leaves out the targets on the host of a holder or of an earlier target, also if all others are full.
+	RequiresNewHost bool
 }
 
 // Input describes one chunk and the nodes that could take it.
@@ -145,7 +147,11 @@ func (p Plan) SeparateTargets(holders, targets []wire.Contact, count int) {
 func PlanCopies(input Input) Plan {
 	counted := input.listCounted()
 	if copyCount := input.Goal.Count - len(counted); copyCount > 0 {
-		return buildPlan(&input, counted, copyCount)
+		plan := buildPlan(&input, counted, copyCount)
+		if input.Goal.RequiresNewHost {
+			plan.Targets = selectNewHosts(plan.Targets, counted)
+		}
+		return plan
 	}
 	if input.Goal.RequiresHomeNode && !slices.ContainsFunc(counted, IsHomeNode) {
 		plan := buildPlan(&input, counted, 1)

@@ -138,8 +138,7 @@ func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 		coholders, isKnown := p.listPresentCoholders(key)
 		isComplete = isComplete && isKnown
 		size, _ := p.Store.GetSize(key)
-		job := upload.Job{Key: key, Size: size, Goal: p.getHandoffGoal(key), YieldsReserve: true}
-		job.Goal.Demand = placement.LowDemand // A fast node would evict the replica again.
+		job := p.newMoveJob(key, size, coholders, placement.LowDemand) // A fast node would evict the replica again.
 		if p.Store.GetUsage().UsedBytes > p.uploadLimit {
 			job.Goal.Count = placement.ReplicaCount // Optional replicas give way until the repair reserve is free again.
 		}
@@ -153,6 +152,14 @@ func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 		}
 	}
 	return isComplete
+}
+
+// newMoveJob returns a handoff that is optional, and so must not make a copy on a co-holder's host.
+func (s *Service) newMoveJob(key chunk.Key, size int, coholders []wire.Contact, demand placement.Demand) upload.Job {
+	goal := s.getHandoffGoal(key)
+	goal.Demand = demand
+	goal.RequiresNewHost = !placement.SharesHost(s.getOwnContact(), coholders)
+	return upload.Job{Key: key, Size: size, Goal: goal, YieldsReserve: true}
 }
 
 func (s *Service) listPresentCoholders(key chunk.Key) (present []wire.Contact, isKnown bool) {

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/takedown"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 func TestJoinersTakeOverReplicasFromFullNodesOnly(t *testing.T) {
@@ -31,6 +33,40 @@ func TestJoinerBehindNATStartsAPass(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		if count, total := joiner.GetStatus().ChunkCount, countReplicas(n.Nodes); count < chunkCount/2 || total != 5*chunkCount {
 			n.t.Errorf("the joiner has %d of %d replicas, expected at least %d of %d", count, total, chunkCount/2, 5*chunkCount)
+		}
+	})
+}
+
+func TestRebalancingMovesNoReplicaToTheHostOfACoholder(t *testing.T) {
+	runNetwork(t, 5, 0, fastSettings, func(n *network) {
+		var keys []chunk.Key
+		for range 30 {
+			saved, _ := n.Save(n.client, n.MakeData(30_000))
+			keys = append(keys, saved.Key)
+		}
+		// These displace founders from the preferred nodes of keys.
+		for range 4 {
+			n.AddNode(nodetest.Options{Config: node.Config{Repair: fastSettings}})
+		}
+		time.Sleep(time.Minute)
+		for range 30 {
+			n.Save(n.client, n.MakeData(30_000))
+		}
+		n.restartAsFull(n.Nodes)
+		// Emulated hosts cannot share an address, and of a node behind NAT only the host tag is known.
+		firstDisk, address := n.Nodes[0], netip.AddrFrom4([4]byte{99, 0, 0, 1})
+		for wire.NewHostTag(address) != wire.NewHostTag(firstDisk.GetAddress().Addr()) {
+			address = address.Next()
+		}
+		secondDisk := n.AddNode(nodetest.Options{Address: address, NAT: netem.NATStrict})
+		time.Sleep(3 * time.Minute)
+		for _, key := range keys {
+			if holders := n.listHolders(key); slices.Contains(holders, firstDisk) && slices.Contains(holders, secondDisk) {
+				n.t.Errorf("chunk %s is on both disks of one host, expected at most one", key)
+			}
+		}
+		if secondDisk.GetStatus().ChunkCount == 0 {
+			n.t.Error("the second disk has 0 chunks, expected at least 1")
 		}
 	})
 }

@@ -115,8 +115,7 @@ func (t *tiering) describeMove(key chunk.Key, demand placement.Demand) (job uplo
 	if !isStored || !isKnown || len(coholders) < placement.ReplicaCount-1 {
 		return job, input, false
 	}
-	job = upload.Job{Key: key, Size: size, Goal: t.getHandoffGoal(key), YieldsReserve: true}
-	job.Goal.Demand = demand
+	job = t.newMoveJob(key, size, coholders, demand)
 	input = t.Finder.Map.BuildInput(key, size)
 	input.Goal = job.Goal
 	input.Holders = t.listHoldersWithoutSelf(coholders)
