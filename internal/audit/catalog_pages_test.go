@@ -55,7 +55,8 @@ func TestLostEntryChunkIsNoRiskAndIsSavedAgain(t *testing.T) {
 
 // F552, F507. The voters lose their logs, and the holders of the only entry's chunk never return.
 func TestUnavailableEntryFailsChecksAndListingsUntilItIsTakenDown(t *testing.T) {
-	archivetest.Run(t, 11, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
+	// Five voters remain without the 7 holders of the entry.
+	archivetest.Run(t, 12, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
 		head := must(a.NewClient().Backend.ReadCatalogHead(t.Context(), catalog.HeadRequest{Publisher: "test", Name: "site"}))
 		cid := lumen.CID{Key: chunk.Sum(must(catalog.EncodeChunk(head.Statement)))}
 		time.Sleep(time.Minute)

@@ -14,6 +14,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/moderation"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/placement"
 )
 
 func TestCheckCountsNoHolderThatDeniesPartOfAPack(t *testing.T) {
@@ -60,19 +61,39 @@ type denylistedPack struct {
 	*archivetest.Archive
 	key      lumen.ChunkKey
 	denylist *lumen.Denylist
+	// replicaCount is how many replicas the holders keep.
+	replicaCount int
 }
 
+// runDenylistedPack runs test for a member of a large parity group and for a pack without parity.
 func runDenylistedPack(t *testing.T, test func(*testing.T, *denylistedPack)) {
 	sizes := map[string]int{"a": 100}
 	for index := range 20 {
 		sizes[fmt.Sprint("f", index)] = 50_000
 	}
-	archivetest.Run(t, 12, sizes, func(t *testing.T, a *archivetest.Archive) {
-		p := &denylistedPack{Archive: a, denylist: openDenylist(a, a.NewClient(), a.CID.String()+"/a")}
-		p.denylist.WaitUntilLoaded()
-		p.key = getFileCID(a, "a").Key // All files are in one pack.
-		test(t, p)
-	})
+	t.Parallel()
+	for _, replicaCount := range []int{placement.ReplicaCount, placement.MaxReplicaCount} {
+		t.Run(fmt.Sprint("replicas=", replicaCount), func(t *testing.T) {
+			archivetest.RunWithMaxReplicaCount(t, 12, replicaCount, sizes, func(t *testing.T, a *archivetest.Archive) {
+				p := &denylistedPack{Archive: a, denylist: openDenylist(a, a.NewClient(), a.CID.String()+"/a"), replicaCount: replicaCount}
+				p.denylist.WaitUntilLoaded()
+				p.key = getFileCID(a, "a").Key // All files are in one pack.
+				p.waitForOptionalReplicas(p.replicaCount)
+				test(t, p)
+			})
+		})
+	}
+}
+
+// waitForOptionalReplicas gives the holders up to 10 minutes to make the replicas beyond the fifth.
+func (p *denylistedPack) waitForOptionalReplicas(expectedCount int) {
+	if p.replicaCount == lumen.ReplicaCount {
+		return
+	}
+	for deadline := time.Now().Add(10 * time.Minute); len(p.listHolders()) < expectedCount && time.Now().Before(deadline); {
+		time.Sleep(5 * time.Second)
+	}
+	time.Sleep(10 * time.Second) // The holders learn of each other, and any surplus copy arrives.
 }
 
 func (p *denylistedPack) applyDenylist(members ...*nodetest.Member) {
@@ -85,13 +106,13 @@ func (p *denylistedPack) findReplicaPaths(member *nodetest.Member) []string {
 	return must(filepath.Glob(filepath.Join(member.Options.Config.DataDirectory, "chunks", p.key.String()+"-*")))
 }
 
-func (p *denylistedPack) requireReplicaCount(expectedCount int) (holders []*nodetest.Member) {
+func (p *denylistedPack) listHolders() []*nodetest.Member {
+	return slices.DeleteFunc(slices.Clone(p.Nodes), func(member *nodetest.Member) bool { return len(p.findReplicaPaths(member)) == 0 })
+}
+
+func (p *denylistedPack) requireReplicaCount(expectedCount int) []*nodetest.Member {
 	p.T.Helper()
-	for _, member := range p.Nodes {
-		if len(p.findReplicaPaths(member)) > 0 {
-			holders = append(holders, member)
-		}
-	}
+	holders := p.listHolders()
 	if len(holders) != expectedCount {
 		p.T.Fatalf("the pack has %d replicas, expected %d", len(holders), expectedCount)
 	}
@@ -100,7 +121,7 @@ func (p *denylistedPack) requireReplicaCount(expectedCount int) (holders []*node
 
 func TestDrainCountsNoHolderThatWithholdsAServedBlock(t *testing.T) {
 	runDenylistedPack(t, func(t *testing.T, p *denylistedPack) {
-		holders := p.requireReplicaCount(lumen.ReplicaCount)
+		holders := p.requireReplicaCount(p.replicaCount)
 		p.applyDenylist(holders[1:]...)
 		must(0, holders[0].Drain(t.Context(), 0))
 		if result := must(p.NewClient().Check(t.Context(), p.CID, lumen.CheckOptions{})); result.MinLiveReplicas != lumen.ReplicaCount {
@@ -111,27 +132,28 @@ func TestDrainCountsNoHolderThatWithholdsAServedBlock(t *testing.T) {
 
 func TestDrainKeepsTheLastServedReplicaUntilItIsDenylisted(t *testing.T) {
 	runDenylistedPack(t, func(t *testing.T, p *denylistedPack) {
-		leaving := p.requireReplicaCount(lumen.ReplicaCount)[0]
+		leaving := p.requireReplicaCount(p.replicaCount)[0]
 		p.applyDenylist(slices.DeleteFunc(slices.Clone(p.Nodes), func(member *nodetest.Member) bool { return member == leaving })...)
 		if err := leaving.Drain(t.Context(), 0); !errors.Is(err, lumen.ErrRefused) {
 			t.Fatalf("got %v, expected %v", err, lumen.ErrRefused)
 		}
 		p.applyDenylist(leaving)
 		must(0, leaving.Drain(t.Context(), 0))
-		p.requireReplicaCount(lumen.ReplicaCount)
+		p.requireReplicaCount(p.replicaCount)
 	})
 }
 
 func TestRepairUnderASharedDenylistMakesOnlyMissingReplicas(t *testing.T) {
 	runDenylistedPack(t, func(t *testing.T, p *denylistedPack) {
 		p.applyDenylist(p.Nodes...)
-		for _, lostCount := range []int{0, 2} {
-			for _, holder := range p.requireReplicaCount(lumen.ReplicaCount)[:lostCount] {
+		for _, lostCount := range []int{0, p.replicaCount - 3} {
+			for _, holder := range p.requireReplicaCount(p.replicaCount)[:lostCount] {
 				must(0, os.Remove(p.findReplicaPaths(holder)[0]))
 			}
 			time.Sleep(30 * time.Second) // The stores close their descriptors.
 			must(p.NewClient().Check(t.Context(), p.CID, lumen.CheckOptions{Repair: true}))
-			p.requireReplicaCount(lumen.ReplicaCount)
+			p.waitForOptionalReplicas(p.replicaCount)
+			p.requireReplicaCount(p.replicaCount)
 		}
 	})
 }
@@ -158,12 +180,10 @@ func TestRepairOfAWhollyDenylistedChunkMakesOnlyMissingReplicas(t *testing.T) {
 		p.denylist = openDenylist(p.Archive, p.NewClient(), lumen.CID{Key: p.key}.String())
 		p.denylist.WaitUntilLoaded()
 		p.applyDenylist(p.Nodes...)
-		must(0, os.Remove(p.findReplicaPaths(p.requireReplicaCount(lumen.ReplicaCount)[0])[0]))
+		must(0, os.Remove(p.findReplicaPaths(p.requireReplicaCount(p.replicaCount)[0])[0]))
 		time.Sleep(30 * time.Second) // The stores close their descriptors.
 		_, _ = p.AddClient(nodetest.Options{}).RepairChunk(t.Context(), p.key)
-		holders := slices.DeleteFunc(slices.Clone(p.Nodes), func(member *nodetest.Member) bool { return len(p.findReplicaPaths(member)) == 0 })
-		if len(holders) != lumen.ReplicaCount {
-			t.Errorf("the chunk has %d replicas, expected %d", len(holders), lumen.ReplicaCount)
-		}
+		p.waitForOptionalReplicas(p.replicaCount)
+		p.requireReplicaCount(p.replicaCount)
 	})
 }

@@ -88,6 +88,7 @@ func TestPartialDrainPassesManyDenylistedChunks(t *testing.T) {
 func (p *denylistedPack) addReplicaInPlaceOf(holder *nodetest.Member) {
 	holder.SetCutOff(true)
 	must(p.AddClient(nodetest.Options{}).RepairChunk(p.T.Context(), p.key))
+	p.waitForOptionalReplicas(p.replicaCount + 1)
 	holder.SetCutOff(false)
 }
 
@@ -102,11 +103,11 @@ func (p *denylistedPack) drainDamagedReplica(leaving *nodetest.Member) {
 
 func TestDrainHandsOffADamagedReplicaOfADenylistedChunk(t *testing.T) {
 	runDenylistedPack(t, func(t *testing.T, p *denylistedPack) {
-		leaving := p.requireReplicaCount(lumen.ReplicaCount)[0]
+		leaving := p.requireReplicaCount(p.replicaCount)[0]
 		p.addReplicaInPlaceOf(leaving)
 		p.WithholdChunks(p.key)
 		p.drainDamagedReplica(leaving)
-		if slices.Contains(p.requireReplicaCount(lumen.ReplicaCount), leaving) {
+		if slices.Contains(p.requireReplicaCount(p.replicaCount), leaving) {
 			t.Error("the drained node has kept its replica")
 		}
 	})
@@ -116,7 +117,7 @@ func TestDrainDuringATakedownHandsOffADamagedReplica(t *testing.T) {
 	for _, isDeniedEverywhere := range []bool{false, true} {
 		t.Run(fmt.Sprint("isDeniedEverywhere=", isDeniedEverywhere), func(t *testing.T) {
 			runDenylistedPack(t, func(_ *testing.T, p *denylistedPack) {
-				holders := p.requireReplicaCount(lumen.ReplicaCount)
+				holders := p.requireReplicaCount(p.replicaCount)
 				p.addReplicaInPlaceOf(holders[0])
 				p.TakeDown("")
 				p.applyDenylist(holders[1:]...)

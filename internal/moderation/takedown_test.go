@@ -17,6 +17,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/moderation"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
@@ -113,8 +114,8 @@ func TestBlockedChunksAreRepaired(t *testing.T) {
 			}
 			time.Sleep(20 * time.Minute)
 		}
-		if health := must(client.Checker.CheckChunk(t.Context(), key, false)); health.LiveReplicas != lumen.ReplicaCount {
-			t.Errorf("the blocked chunk has the holders %v", health.Holders)
+		if health := must(client.Checker.CheckChunk(t.Context(), key, false)); health.LiveReplicas != placement.MaxReplicaCount {
+			t.Errorf("the blocked chunk has the holders %v, expected %d verified", health.Holders, placement.MaxReplicaCount)
 		}
 		undo()
 		must(0, a.Signers[key][0].Close())

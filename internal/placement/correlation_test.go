@@ -1,12 +1,14 @@
 package placement
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -51,17 +53,40 @@ func measureMassLosses(alwaysOnCount, replicaCount int) (shares []float64) {
 }
 
 func TestMassLossDestroysNoMoreThanWithIndependentReplicas(t *testing.T) {
-	// Any 5 of 30 nodes are among 12 random ones with this probability, whatever the placement.
-	const expectedMean = 12.0 * 11 * 10 * 9 * 8 / (30 * 29 * 28 * 27 * 26)
-	for _, alwaysOnCount := range []int{0, 7} {
-		shares, mean := measureMassLosses(alwaysOnCount, ReplicaCount), 0.0
-		for _, share := range shares {
-			mean += share / float64(len(shares))
-		}
-		t.Logf("%d always-on nodes: mean %.4f, median %.4f, p99 %.4f", alwaysOnCount, mean, shares[len(shares)/2], shares[len(shares)*99/100])
-		if math.Abs(mean/expectedMean-1) > 0.1 {
-			t.Errorf("with %d always-on nodes the mean loss is %.4f, expected %.4f", alwaysOnCount, mean, expectedMean)
-		}
+	// These are the 99th percentiles that docs/parity.md states, to its precision.
+	for replicaCount, maxPercentile := range map[int]float64{ReplicaCount: 0.045, MaxReplicaCount: 0.0045} {
+		t.Run(fmt.Sprintf("replicas=%d", replicaCount), func(t *testing.T) {
+			// Any replicaCount of 30 nodes are among 12 random ones with this probability, whatever the placement.
+			expectedMean := 1.0
+			for index := range replicaCount {
+				expectedMean *= float64(12-index) / float64(30-index)
+			}
+			var percentiles []float64
+			for _, alwaysOnCount := range []int{0, 7} {
+				shares, mean := measureMassLosses(alwaysOnCount, replicaCount), 0.0
+				for _, share := range shares {
+					mean += share / float64(len(shares))
+				}
+				percentile := shares[len(shares)*99/100]
+				percentiles = append(percentiles, percentile)
+				t.Logf("%d always-on nodes: mean %.5f, median %.4f, p99 %.4f", alwaysOnCount, mean, shares[len(shares)/2], percentile)
+				if math.Abs(mean/expectedMean-1) > 0.1 {
+					t.Errorf("with %d always-on nodes the mean loss is %.5f, expected %.5f", alwaysOnCount, mean, expectedMean)
+				}
+				if percentile > maxPercentile {
+					t.Errorf("with %d always-on nodes the p99 is %.4f, expected at most %.4f", alwaysOnCount, percentile, maxPercentile)
+				}
+			}
+			var violation error
+			if percentiles[1] > 1.5*percentiles[0] {
+				violation = fmt.Errorf("1 loss in 100 destroys %.3f of the chunks, and %.3f without always-on nodes", percentiles[1], percentiles[0])
+			}
+			if replicaCount == ReplicaCount {
+				knownbug.ExpectFailure(t, "K1", violation)
+			} else if violation != nil {
+				t.Error(violation)
+			}
+		})
 	}
 }
 

@@ -53,7 +53,8 @@ func runNetwork(t *testing.T, l layout, test func(*testNetwork)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := &testNetwork{t: t}
-		n.Cluster = nodetest.NewCluster(t, l.nodeCount, func(index int) (options nodetest.Options) {
+		// The small members stand for the large ones of real groups, which get no further replicas.
+		n.Cluster = nodetest.NewFiveReplicaCluster(t, l.nodeCount, func(index int) (options nodetest.Options) {
 			options.Config.Repair.UrgentDelay = cmp.Or(l.urgentDelay, urgentDelay)
 			options.Link = l.link
 			if index >= 8 && index%3 == 0 {

@@ -121,6 +121,7 @@ func TestMadeUpRecordsBlockNoWriteAndAreCollected(t *testing.T) {
 	configure := func(_ int, options *nodetest.Options) {
 		options.Config.ProviderLimit = limit
 		options.Config.Repair = shortTimers
+		options.Config.Repair.MaxReplicaCount = 5 // The uploads below then fill each table exactly.
 	}
 	runNetwork(t, 12, configure, func(n *network) {
 		for range 10 {

@@ -3,13 +3,16 @@ package repair_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/store"
 )
@@ -22,16 +25,43 @@ func (n *network) restartWithoutChunks(holder *nodetest.Member) {
 	n.Start(holder)
 }
 
+// runAtEachReplicaCount runs test on 14 nodes, for a member of a large parity group and for a chunk without parity.
+func runAtEachReplicaCount(t *testing.T, test func(n *network, replicaCount int)) {
+	for _, replicaCount := range []int{placement.ReplicaCount, placement.MaxReplicaCount} {
+		t.Run(fmt.Sprintf("replicas=%d", replicaCount), func(t *testing.T) {
+			runNetwork(t, 14, 1, repair.Config{MaxReplicaCount: replicaCount}, func(n *network) { test(n, replicaCount) })
+		})
+	}
+}
+
+// This is a limit of docs/maintenance.md. With one loss every 5 s, the chunk survives in most runs, but not in all.
+func TestRepairOutrunsTheLossOfOneDiskEverySecond(t *testing.T) {
+	runAtEachReplicaCount(t, func(n *network, replicaCount int) {
+		saved, _ := n.Save(n.client, n.MakeData(1000))
+		n.waitForReplicas(saved.Key, replicaCount, 5*time.Minute)
+		for _, holder := range n.listHolders(saved.Key) {
+			n.restartWithoutChunks(holder)
+			time.Sleep(time.Second)
+		}
+		var violation error
+		if len(n.listHolders(saved.Key)) == 0 {
+			violation = errors.New("the chunk has no replica left")
+		}
+		knownbug.ExpectFailure(n.t, "K5", violation)
+	})
+}
+
 func TestRepairOutrunsTheLossOfTwoDisksEvery45Seconds(t *testing.T) {
-	runNetwork(t, 14, 1, repair.Config{}, func(n *network) {
+	runAtEachReplicaCount(t, func(n *network, replicaCount int) {
 		saved, _ := n.Save(n.client, n.MakeData(1000))
 		for range 4 {
 			for _, holder := range n.listHolders(saved.Key)[:2] {
 				n.restartWithoutChunks(holder)
 			}
 			time.Sleep(45 * time.Second)
-			n.waitForReplicas(saved.Key, 5, 0)
+			n.waitForReplicas(saved.Key, placement.ReplicaCount, 0)
 		}
+		n.waitForReplicas(saved.Key, replicaCount, 5*time.Minute)
 	})
 }
 

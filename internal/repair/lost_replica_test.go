@@ -53,7 +53,7 @@ func (n *network) addNodeInHalf(firstBit byte, options nodetest.Options) *nodete
 // adds nearCount nodes with config to the half of the holders, and farCount to that of the keys.
 func runGrownNetwork(t *testing.T, nearCount, farCount int, config node.Config, test func(*grownNetwork)) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.NewCluster(t, 5, func(int) nodetest.Options { return nodetest.Options{Config: node.Config{Quota: 1}} })
+		cluster := nodetest.NewFiveReplicaCluster(t, 5, func(int) nodetest.Options { return nodetest.Options{Config: node.Config{Quota: 1}} })
 		n := &grownNetwork{network: &network{Cluster: cluster, t: t, client: cluster.AddClient(nodetest.Options{})}, backups: make(map[*nodetest.Member]string)}
 		for _, natType := range []netem.NATType{netem.NATStrict, netem.NATStrict, netem.NATNone, netem.NATNone, netem.NATNone, netem.NATNone} {
 			n.holders = append(n.holders, n.addNodeInHalf(0, nodetest.Options{NAT: natType, Config: node.Config{Version: config.Version}}))

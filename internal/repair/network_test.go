@@ -31,11 +31,12 @@ type network struct {
 	client *nodetest.Member
 }
 
-// runNetwork runs test on nodeCount nodes, of which the last natCount are behind strict NAT.
+// runNetwork runs test on nodeCount nodes, of which the last natCount are behind strict NAT. Chunks stand for
+// the members of a large parity group, and keep 5 replicas, unless settings has another MaxReplicaCount.
 func runNetwork(t *testing.T, nodeCount, natCount int, settings repair.Config, test func(*network)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.NewCluster(t, nodeCount, func(index int) nodetest.Options {
+		cluster := nodetest.NewFiveReplicaCluster(t, nodeCount, func(index int) nodetest.Options {
 			options := nodetest.Options{Config: node.Config{Repair: settings, FS: &faultFS{FS: disk.OS}}}
 			if index >= nodeCount-natCount {
 				options.NAT = netem.NATStrict

@@ -44,7 +44,7 @@ func runMixedNetwork(t *testing.T, nodeCount int, config node.Config, test func(
 		config.FS, err = diskem.Open(diskem.Config{SkipHostSync: true})
 		requireSuccess(t, err)
 		n := &mixedNetwork{config: config, random: rand.New(rand.NewPCG(*riskSeed, 0))}
-		cluster := nodetest.NewCluster(t, nodeCount, func(index int) nodetest.Options {
+		cluster := nodetest.NewFiveReplicaCluster(t, nodeCount, func(index int) nodetest.Options {
 			options := nodetest.Options{Config: config}
 			options.Config.AlwaysOn = index%5 == 0
 			if index%10%3 == 1 {
@@ -279,7 +279,7 @@ func TestNetworkOfFewerThanSevenNodesStaysHealthyAndIdle(t *testing.T) {
 func TestChunkOnAlwaysOnNodesAloneGainsAHomeNode(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := nodetest.NewCluster(t, 6, func(int) nodetest.Options {
+		cluster := nodetest.NewFiveReplicaCluster(t, 6, func(int) nodetest.Options {
 			return nodetest.Options{Config: node.Config{AlwaysOn: true, Repair: testSettings}}
 		})
 		n := &network{Cluster: cluster, t: t, client: cluster.AddClient(nodetest.Options{})}

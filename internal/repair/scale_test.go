@@ -126,7 +126,7 @@ func TestMeasureCatchUp(t *testing.T) {
 	requireMeasurement(t)
 	// 400 keys are 30 minutes of a node's share of the uploads at peak.
 	const missedKeyCount = 400
-	cluster := nodetest.NewCluster(t, 19, func(int) nodetest.Options { return nodetest.Options{Link: homeLink} })
+	cluster := nodetest.NewFiveReplicaCluster(t, 19, func(int) nodetest.Options { return nodetest.Options{Link: homeLink} })
 	holder := cluster.Nodes[18]
 	groups := signGroups(cluster.Network.ID, holder.Key, 0, scaleKeyCount)
 	var workers errgroup.Group
@@ -182,7 +182,7 @@ func TestMeasureIdleTraffic(t *testing.T) {
 	requireMeasurement(t)
 	for _, nodeCount := range []int{20, 250} {
 		synctest.Test(t, func(t *testing.T) {
-			cluster := nodetest.NewCluster(t, nodeCount, func(int) nodetest.Options { return nodetest.Options{Link: homeLink} })
+			cluster := nodetest.NewFiveReplicaCluster(t, nodeCount, func(int) nodetest.Options { return nodetest.Options{Link: homeLink} })
 			time.Sleep(3 * time.Minute)
 			meanRate, maxRate := measureTraffic(cluster.Nodes, 3*time.Minute)
 			fmt.Printf("%d idle nodes: mean %.0f B/s sent, highest %.0f\n", nodeCount, meanRate, maxRate)

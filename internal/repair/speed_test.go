@@ -23,7 +23,7 @@ func TestMeasureRepairSpeed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem, err := diskem.Open(diskem.Config{SkipHostSync: true})
 		requireSuccess(t, err)
-		cluster := nodetest.NewCluster(t, nodeCount, func(index int) nodetest.Options {
+		cluster := nodetest.NewFiveReplicaCluster(t, nodeCount, func(index int) nodetest.Options {
 			options := nodetest.Options{Config: node.Config{FS: fileSystem, Repair: settings, Quota: 100e9}}
 			options.Link = netem.NewLink(5*netem.Mbit<<(index%4), 50*netem.Mbit, 100*time.Millisecond, 0.03)
 			if index%5 == 0 {

@@ -19,7 +19,7 @@ func runTieredNetwork(t *testing.T, homeSlotCount int64, test func(*network)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		footprint := chunkfile.GetFootprint(placement.MinLargeChunkSize)
-		cluster := nodetest.NewCluster(t, 8, func(index int) nodetest.Options {
+		cluster := nodetest.NewFiveReplicaCluster(t, 8, func(index int) nodetest.Options {
 			config := node.Config{Repair: testSettings, FS: &faultFS{FS: disk.OS}, ProviderLimit: 10_000, Quota: homeSlotCount * footprint}
 			if index < placement.PrimaryCount {
 				config.AlwaysOn = true

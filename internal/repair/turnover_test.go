@@ -170,7 +170,7 @@ func TestTurnover(t *testing.T) {
 				ScrubInterval: size.scaleTime(repair.DefaultScrubInterval), AuditInterval: size.scaleTime(repair.DefaultAuditInterval),
 			},
 		}}
-		cluster := nodetest.NewCluster(t, size.nodeCount, r.getOptions)
+		cluster := nodetest.NewFiveReplicaCluster(t, size.nodeCount, r.getOptions)
 		r.network = &network{Cluster: cluster, t: t, client: cluster.AddClient(nodetest.Options{})}
 		defer func() {
 			for _, member := range slices.Clone(r.Nodes) {

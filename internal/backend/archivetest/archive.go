@@ -34,20 +34,26 @@ type Archive struct {
 
 // Run calls test in parallel with other tests, after publishing files of the given sizes on nodeCount nodes.
 func Run(t *testing.T, nodeCount int, sizes map[string]int, test func(*testing.T, *Archive)) {
-	runArchive(t, nodeCount, sizes, node.Controls{}, test)
+	runArchive(t, nodeCount, sizes, node.Config{}, test)
+}
+
+// RunWithMaxReplicaCount is Run on nodes that keep at most maxReplicaCount replicas of a chunk.
+func RunWithMaxReplicaCount(t *testing.T, nodeCount, maxReplicaCount int, sizes map[string]int, test func(*testing.T, *Archive)) {
+	runArchive(t, nodeCount, sizes, node.Config{Repair: repair.Config{MaxReplicaCount: maxReplicaCount}}, test)
 }
 
 // RunWithoutRebuild is Run for a test that leaves a chunk without a live replica, and decides itself when that is restored.
 func RunWithoutRebuild(t *testing.T, nodeCount int, sizes map[string]int, test func(*testing.T, *Archive)) {
-	runArchive(t, nodeCount, sizes, node.Controls{DisableRebuild: true}, test)
+	runArchive(t, nodeCount, sizes, node.Config{Controls: node.Controls{DisableRebuild: true}}, test)
 }
 
-func runArchive(t *testing.T, nodeCount int, sizes map[string]int, controls node.Controls, test func(*testing.T, *Archive)) {
+func runArchive(t *testing.T, nodeCount int, sizes map[string]int, config node.Config, test func(*testing.T, *Archive)) {
 	t.Parallel()
+	config.Repair.AbsenceTimeout, config.Repair.UrgentDelay = 5*time.Minute, 5*time.Minute
 	synctest.Test(t, func(t *testing.T) {
 		a := &Archive{T: t, Contents: make(map[string][]byte), Signers: make(map[lumen.ChunkKey][]*nodetest.Member)}
 		a.Cluster = nodetest.NewCluster(t, nodeCount, func(index int) (options nodetest.Options) {
-			options.Config = node.Config{Repair: repair.Config{AbsenceTimeout: 5 * time.Minute, UrgentDelay: 5 * time.Minute}, Controls: controls}
+			options.Config = config
 			if index >= 12 && index%3 == 0 {
 				options.NAT = netem.NATStrict
 			}

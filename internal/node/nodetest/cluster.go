@@ -29,8 +29,7 @@ type Options struct {
 	NAT     netem.NATType
 	// Link defaults to 100 Mbit/s each way, 40 ms and no loss.
 	Link netem.Link
-	// Config has its Network, Conn, Key and DataDirectory filled in. Repair.MaxReplicaCount defaults to 5,
-	// because the few chunks of most tests stand for the members of a large parity group.
+	// Config has its Network, Conn, Key and DataDirectory filled in.
 	Config node.Config
 	// WrapConn, if set, returns the socket that the node uses in place of host.
 	WrapConn func(host *netem.Host) udp.Conn
@@ -55,6 +54,8 @@ type Cluster struct {
 
 	t      testing.TB
 	random *rand.ChaCha8
+	// maxReplicaCount is the default of each member's Repair.MaxReplicaCount. With 0, the product's applies.
+	maxReplicaCount int
 }
 
 // NewCluster founds a network of nodeCount nodes, and waits until they are ready. getOptions may
@@ -62,7 +63,19 @@ type Cluster struct {
 // any that are missing. Those have no space for a chunk, and are not in Nodes.
 func NewCluster(t testing.TB, nodeCount int, getOptions func(index int) Options) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, Links: netem.NewTestNetwork(t), random: rand.NewChaCha8([32]byte{})}
+	return newCluster(t, nodeCount, 0, getOptions)
+}
+
+// NewFiveReplicaCluster is NewCluster for tests whose few chunks stand for the members of a large parity
+// group: Repair.MaxReplicaCount defaults to 5 on every member, including later ones.
+func NewFiveReplicaCluster(t testing.TB, nodeCount int, getOptions func(index int) Options) *Cluster {
+	t.Helper()
+	return newCluster(t, nodeCount, placement.ReplicaCount, getOptions)
+}
+
+func newCluster(t testing.TB, nodeCount, maxReplicaCount int, getOptions func(index int) Options) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, Links: netem.NewTestNetwork(t), random: rand.NewChaCha8([32]byte{}), maxReplicaCount: maxReplicaCount}
 	c.Network, c.Root = identity.CreateNetwork(false)
 	var err error
 	if c.Publisher, err = identity.IssuePublisher(c.Network, c.Root, "test"); err != nil {
@@ -107,7 +120,7 @@ func (c *Cluster) CreateMember(options Options) *Member {
 	if options.Link.Up.Rate == 0 {
 		options.Link = netem.NewLink(100e6, 100e6, 40*time.Millisecond, 0)
 	}
-	options.Config.Repair.MaxReplicaCount = cmp.Or(options.Config.Repair.MaxReplicaCount, placement.ReplicaCount)
+	options.Config.Repair.MaxReplicaCount = cmp.Or(options.Config.Repair.MaxReplicaCount, c.maxReplicaCount)
 	host := c.Links.MustAddHost(netem.HostConfig{Address: options.Address, Link: options.Link, NAT: netem.NAT{Type: options.NAT}})
 	return &Member{Host: host, Key: identity.NewKeyPair([32]byte(c.MakeData(32))), Options: options}
 }
