@@ -78,12 +78,18 @@ func (e *Endpoint) Start(target wire.Contact, call transport.Call) *transport.Ex
 		peer.IsPresumedDown = call.Message.Type != wire.TypeGet && call.Message.Type != wire.TypeRelay && e.Table.IsUnresponsiveAt(nextHop.ID, nextHop.Address)
 	}
 	startTime, onDone := time.Now(), call.OnDone
+	startAddress := e.Self.getAddress()
 	call.OnDone = func(response transport.Response, err error) {
 		if err == nil && GetRecord(response.Session).Key != nextHop.Key {
 			response, err = transport.Response{}, ErrWrongIdentity
 		}
 		if err == nil {
 			e.reportAlive(response.Session)
+			// A handshake repeats the record of its first attempt, and a node announces a new one only to
+			// established sessions.
+			if e.Self.getAddress() != startAddress {
+				e.sendRecord(nextHop)
+			}
 		} else if errors.Is(err, transport.ErrUnresponsive) || errors.Is(err, ErrWrongIdentity) {
 			// A timeout at an address that somebody else supplied says nothing about the entry.
 			if known, _ := e.Table.Find(nextHop.ID); known.Address == nextHop.Address && known.LastSeenAt.Before(startTime.Add(time.Second)) {

@@ -24,6 +24,7 @@ func startEndpoint(t *testing.T, links *netem.TestNetwork, handler func(*Request
 		t.Fatal(err)
 	}
 	Handle(endpoint, handler)
+	Handle(endpoint, func(request *Request, ping *wire.Ping) { endpoint.AnswerPing(request, ping, wire.Pong{}) })
 	endpoint.Serve()
 	t.Cleanup(func() { _ = endpoint.Close() })
 	record, _ := self.GetRecord()
@@ -136,4 +137,23 @@ func TestGateBoundsTotalAndCaller(t *testing.T) {
 	if gate.Acquire(identity.NodeID{2}, 2) == nil {
 		t.Error("released units are not available")
 	}
+}
+
+func TestAddressPublishedDuringAHandshakeReachesThePeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		links := netem.NewTestNetwork(t)
+		caller, callerContact := startEndpoint(t, links, replyWithNoPeers)
+		server, contact := startEndpoint(t, links, replyWithNoPeers)
+		caller.Self.UpdateRecord(func(record *identity.Record) { record.Address = netip.AddrPort{} })
+		time.AfterFunc(time.Millisecond, func() {
+			caller.Self.UpdateRecord(func(record *identity.Record) { record.Address = callerContact.Address })
+		})
+		if err := caller.Call(t.Context(), contact, &wire.FindNode{}, &wire.Peers{}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		if entry, _ := server.Table.Find(callerContact.ID); entry.Address != callerContact.Address {
+			t.Errorf("the server's table has the caller at %v, expected %v", entry.Address, callerContact.Address)
+		}
+	})
 }

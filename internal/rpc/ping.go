@@ -6,6 +6,7 @@ import (
 	"net/netip"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -37,6 +38,12 @@ func (e *Endpoint) Ping(ctx context.Context, target wire.Contact) (*wire.Pong, e
 			return pong, nil
 		}
 	}
+}
+
+// sendRecord sends this node's record to target, and ignores the outcome.
+func (e *Endpoint) sendRecord(target wire.Contact) {
+	_, signed := e.Self.GetRecord()
+	e.StartCall(target, &wire.Ping{Record: signed}, func(transport.Response, error) {})
 }
 
 // AnswerPing takes the caller's record from ping, and answers with this node's in pong.

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -35,6 +36,11 @@ func (s *Self) GetRecord() (identity.Record, identity.SignedRecord) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.record, s.signed
+}
+
+func (s *Self) getAddress() netip.AddrPort {
+	record, _ := s.GetRecord()
+	return record.Address
 }
 
 // UpdateRecord applies update and, if that changed anything, signs the next record.
