@@ -128,3 +128,32 @@ In runs of 240 s on 2 cores, all ended on all three seeds, with no violation.
 | Batch verification of receipts | Not built: it accepts signatures that older nodes reject, and would save about 5% of the CPU time. |
 
 A fast reader of late holders on other machines still sees them as slow. [retry-storms.md](retry-storms.md) has an attempt at that.
+
+## Founding on a saturated host
+
+The lab's real-time tests failed now and then on a busy machine: no node had caught up after 20 s, while the nodes used 0.1 cores and sent
+30 to 50 requests a second. The first guess was starvation, or a recent change of the transport, but 8cc5136 stalled too. In virtual time, with the
+run queue fixed at 20, a network of 24 nodes showed two faults:
+
+1. Each node had started a step of voter maintenance before the first list existed, and that step waited for the throttle. The first probe skips
+   the throttle, but could not start until that step had ended. No voter knew of a write quorum, so none recruited. The waiting step is now urgent
+   for a voter that has not caught up and knows of no write quorum.
+2. A handshake repeats the record of its first attempt. A bootstrap peer that answered late thus got a record without an address, after the
+   dialing node had announced its address to its established sessions. The node was missing from that peer's table until the throttled table sync ran.
+   A call that spans a change of the node's address is now followed by a ping with the new record.
+
+| Virtual time, run queue of 20 | First node caught up | All caught up, with complete tables |
+|---|---|---|
+| Before (5 of the seeds) | 30 to 60 s | 37 to 113 s |
+| With the first fix (8 seeds) | 1 to 3 s | 5 to 97 s |
+| With both (16 seeds, whose starts spread over up to 6 s) | 1 to 7 s | 5 to 12 s |
+
+The setup of `power-loss` with 24 real processes, three builds side by side with 8 busy loops on 2 cores of a shared machine, 7 runs each:
+
+| Build | No node caught up in 20 s | Other runs, until all had |
+|---|---|---|
+| 8cc5136 | 1 | 15 to 26 s |
+| Before the fixes | 2 | 16 to 25 s |
+| With both | 0 | 12 to 18 s, and once 28 s |
+
+The run of 28 s has not been traced. In one of 18 further runs, two nodes that had caught up each lacked one peer for 20 s; its cause is unknown.

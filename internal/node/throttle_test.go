@@ -1,17 +1,20 @@
 package node_test
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
+	"github.com/lumen-archive/lumen/internal/voter"
 )
 
 // requestTotals is a transport.Observer that many nodes share.
@@ -96,6 +99,35 @@ func TestRestartedVoterWithoutAMergeQuorumCatchesUpOnASaturatedHost(t *testing.T
 		cluster.WaitUntilReady(member)
 		if elapsed := time.Since(startTime); elapsed > 20*time.Second {
 			t.Errorf("the voter caught up after %v, expected at most 20 s", elapsed)
+		}
+	})
+}
+
+// The bootstrap peers start after the other nodes have dialed them, with records that had no address yet.
+func TestNetworkIsFoundedOnASaturatedHost(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const nodeCount = 12
+		cluster := nodetest.NewCluster(t, 0, nil)
+		var members []*nodetest.Member
+		for index := range nodeCount {
+			member := cluster.CreateMember(nodetest.Options{Config: node.Config{
+				Founder: true, DataDirectory: t.TempDir(), MeasureRunQueue: func() float64 { return rpc.SaturatedQueueLength },
+			}})
+			members = append(members, member)
+			if index < voter.QuorumSize {
+				peer := identity.BootstrapPeer{Key: member.Key.Public(), Address: member.GetAddress().String()}
+				cluster.Network.Bootstrap = append(cluster.Network.Bootstrap, peer)
+			}
+		}
+		for _, member := range slices.Backward(members) {
+			cluster.Start(member)
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(10 * time.Second)
+		for index, member := range members {
+			if status := member.GetStatus(); !status.CaughtUp || status.PeerCount != nodeCount-1 {
+				t.Errorf("node %d has CaughtUp %t and %d peers after 10 s, expected true and %d", index, status.CaughtUp, status.PeerCount, nodeCount-1)
+			}
 		}
 	})
 }

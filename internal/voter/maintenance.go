@@ -164,10 +164,11 @@ func (s *shard) needsMaintenance(due tick) bool {
 	return isUnsettled || hasReturnedVoter || !s.hasCompleteStatements() || needsCompaction || s.isOutranked(s.list.listNodes(seat.isActive))
 }
 
-// needsUrgentMaintenance reports whether a node's readiness depends on maintenance. A growing
-// list soon has signers that a joining node does not know, so that only a refresh updates it.
+// needsUrgentMaintenance reports whether a node's readiness depends on maintenance. Only a probe tells the first
+// voters of their write quorum. A growing list soon has signers that a joining node does not know, so that only a
+// refresh updates it.
 func (s *shard) needsUrgentMaintenance() bool {
-	return s.canFillVacancy() || s.mayBeOutdated && !s.member.isCaughtUp
+	return s.canFillVacancy() || !s.member.isCaughtUp && (s.mayBeOutdated || s.isVoter() && !s.hasWriteQuorum())
 }
 
 // isOutranked reports whether this node is active, and seatCount of voters have cheaper seats.
