@@ -43,10 +43,21 @@ func (a cancelRequest) perform(d *Downloader) {
 
 func (a findRoute) perform(d *Downloader) {
 	d.workers.Go(func() {
+		var fallback wire.Contact
 		// After an error the contact has no route.
 		contact, _ := d.config.Finder.ResolveWithout(d.ctx, a.id, func(route wire.Contact) bool {
-			return route.Via != nil && slices.Contains(a.knownRelays, route.Via.ID)
+			if route.Via == nil {
+				return false
+			}
+			isKnown, isFallback := slices.Contains(a.knownRelays, route.Via.ID), slices.Contains(a.fallbackRelays, route.Via.ID)
+			if isFallback && !isKnown {
+				fallback = route
+			}
+			return isKnown || isFallback
 		}, a.skippedIDs)
+		if !contact.HasRoute() {
+			contact = fallback
+		}
 		d.handleEvent(func(now time.Time) { d.engine.receiveSearchResult(now, a.id, contact) })
 	})
 }

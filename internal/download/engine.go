@@ -31,11 +31,12 @@ type (
 		exchange  *exchange
 		mayLinger bool
 	}
-	// findRoute searches for an address or a further relay of a node, for engine.receiveSearchResult.
+	// findRoute searches for an address or a further relay of a node, for engine.receiveSearchResult. It returns
+	// one of fallbackRelays only if it finds no other route.
 	findRoute struct {
-		id          identity.NodeID
-		knownRelays []identity.NodeID
-		skippedIDs  []identity.NodeID
+		id                          identity.NodeID
+		knownRelays, fallbackRelays []identity.NodeID
+		skippedIDs                  []identity.NodeID
 	}
 	// connectDirectly tries for a direct session with a relayed node, for engine.receiveSession.
 	connectDirectly struct{ contact wire.Contact }

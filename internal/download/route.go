@@ -143,8 +143,22 @@ func (l *locator) improveRoutes(now time.Time) {
 	} else if isRequired || !n.dials.isScarce() && n.routes.tryAdmitSearch(now, l.demand.supply.level != supplySufficient) {
 		nextSearch.isRunning = true
 		n.dials.FreeCount -= lookup.Parallelism
-		n.emit(findRoute{id: next, knownRelays: l.listRelays(next), skippedIDs: l.listBackloggedHolders()})
+		n.emit(findRoute{id: next, knownRelays: l.listRelays(next), fallbackRelays: l.listLimitedHolders(), skippedIDs: l.listBackloggedHolders()})
 	}
+}
+
+// listLimitedHolders returns the direct holders if they are too slow together. As relays they would add nothing,
+// since relayed bytes use the same uplinks.
+func (l *locator) listLimitedHolders() (ids []identity.NodeID) {
+	if l.demand.supply.level != supplyLimited || l.demand.clock.isStalled() {
+		return nil
+	}
+	for _, s := range l.sources {
+		if !s.isRelayed() && s.mayHaveChunk() && (s.isListed || s.state == sourceConfirmed) {
+			ids = append(ids, s.contact.ID)
+		}
+	}
+	return ids
 }
 
 // listBackloggedHolders returns the holders in whose queues a stalled fetch waits. All readers of a crowd
@@ -187,7 +201,7 @@ func (l *locator) needsRoute(id identity.NodeID) bool {
 			if !isSilent || !l.demand.clock.risksTimeout() {
 				return false
 			}
-		case !s.mayHaveChunk() || l.transfer.isRedundant(s):
+		case !s.mayHaveChunk() || l.transfer.isRedundant(s) || slices.Contains(l.listLimitedHolders(), s.contact.Via.ID):
 		case s.state == sourceConfirmed || s.rejectionCount > 0 || s.isOverdue():
 			relayCount++
 		default:

@@ -2,27 +2,44 @@ package download_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 )
 
+var degradedUplinks = map[string]netem.Direction{
+	"128 kbit": {Rate: 128e3, Queue: time.Second}, "policed": {Rate: 256e3, PolicerBurst: 100e3}, "lossy": {Rate: 30e6, Loss: 0.5},
+}
+
 func TestSlowOrLossyHoldersAreNoWorseThanStoppedOnes(t *testing.T) {
-	for name, uplink := range map[string]netem.Direction{
-		"128 kbit": {Rate: 128e3, Queue: time.Second}, "policed": {Rate: 256e3, PolicerBurst: 100e3}, "lossy": {Rate: 30e6, Loss: 0.5},
-	} {
+	for name, uplink := range degradedUplinks {
 		t.Run(name, func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
-				cluster, data, degraded := saveWithOneHealthyHolder(t, false)
-				for _, holder := range degraded {
-					if err := holder.Host.SetLink(netem.Link{Up: uplink, Down: netem.Direction{Rate: 100e6}, Delay: 10 * time.Millisecond}); err != nil {
-						t.Fatal(err)
-					}
+				cluster, data, degraded := saveWithOneHealthyHolder(t, 18, 0)
+				setUplinks(t, degraded, uplink)
+				if err := compareWithStoppedHolders(t, cluster, data, degraded); err != nil {
+					t.Error(err)
 				}
-				compareWithStoppedHolders(t, cluster, data, degraded)
+			})
+		})
+	}
+}
+
+func TestSlowOrLossyHoldersDoNotDelayARelayedOne(t *testing.T) {
+	uplinks := maps.Clone(degradedUplinks)
+	uplinks["512 kbit"] = netem.Direction{Rate: 512e3}
+	for name, uplink := range uplinks {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				cluster, data, degraded := saveWithOneHealthyHolder(t, 14, 4)
+				setUplinks(t, degraded, uplink)
+				knownbug.ExpectFailure(t, "F513", compareWithStoppedHolders(t, cluster, data, degraded))
 			})
 		})
 	}
@@ -32,50 +49,92 @@ func TestRateLimitedHoldersDoNotRationTheRelayOfAFastOne(t *testing.T) {
 	for _, uploadRate := range []int64{16e3, 100e3} {
 		t.Run(fmt.Sprint(uploadRate), func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
-				cluster, data, degraded := saveWithOneHealthyHolder(t, true)
-				for _, holder := range degraded {
-					holder.Options.Config.UploadRate = uploadRate
-					holder.Options.Config.Founder = false
-					if err := holder.Close(); err != nil {
-						t.Fatal(err)
-					}
-					cluster.Start(holder)
+				cluster, data, degraded := saveWithOneHealthyHolder(t, 14, 4)
+				setUploadRates(t, cluster, degraded, uploadRate)
+				if err := compareWithStoppedHolders(t, cluster, data, degraded); err != nil {
+					t.Error(err)
 				}
-				time.Sleep(30 * time.Second)
-				compareWithStoppedHolders(t, cluster, data, degraded)
 			})
 		})
 	}
 }
 
-// compareWithStoppedHolders times new readers of data before and after it cuts the degraded holders off.
-func compareWithStoppedHolders(t *testing.T, cluster *nodetest.Cluster, data []byte, degraded []*nodetest.Member) {
-	const readCount, maxExtraTime = 7, 700 * time.Millisecond
-	timeReads := func() (durations []time.Duration) {
-		for range readCount {
-			time.Sleep(3 * time.Second)
-			reader := cluster.AddClient(nodetest.Options{NAT: netem.NATStrict, Link: newLink(20e6, 100e6)})
-			durations = append(durations, fetchFile(t, reader, [][]byte{data}))
+// Every reachable node is a relay of the fast holder, and all but one of them are rate-limited holders.
+func TestRouteSearchPrefersARelayThatIsNotASlowHolder(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const maxDuration = 2 * time.Second // The slow holders alone need 8 s.
+		cluster, data, degraded := saveWithOneHealthyHolder(t, nat.RelayCount, 1)
+		for _, relay := range cluster.Nodes[:nat.RelayCount] {
+			if slices.Contains(degraded, relay) {
+				continue
+			}
+			// The fast relay answers a search last.
+			if err := relay.Host.SetLink(netem.NewLink(100e6, 100e6, 60*time.Millisecond, 0)); err != nil {
+				t.Fatal(err)
+			}
 		}
-		return slices.Sorted(slices.Values(durations))
-	}
-	slow := timeReads()
-	for _, holder := range degraded {
-		holder.SetCutOff(true)
-	}
-	stopped := timeReads()
-	t.Logf("slow %v, stopped %v", slow, stopped)
-	if slow[readCount/2] > stopped[readCount/2]+maxExtraTime {
-		t.Errorf("expected medians that differ by at most %v", maxExtraTime)
+		setUploadRates(t, cluster, degraded, 100e3)
+		durations := timeReads(t, cluster, data)
+		t.Logf("the reads took %v", durations)
+		if durations[readCount/2] > maxDuration {
+			t.Errorf("expected a median of at most %v", maxDuration)
+		}
+	})
+}
+
+func setUplinks(t *testing.T, holders []*nodetest.Member, uplink netem.Direction) {
+	for _, holder := range holders {
+		if err := holder.Host.SetLink(netem.Link{Up: uplink, Down: netem.Direction{Rate: 100e6}, Delay: 10 * time.Millisecond}); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
 
-// saveWithOneHealthyHolder returns a chunk of 3 MB and all but one of its holders, which are reachable. With isRelayed,
+// setUploadRates restarts holders with uploadRate.
+func setUploadRates(t *testing.T, cluster *nodetest.Cluster, holders []*nodetest.Member, uploadRate int64) {
+	for _, holder := range holders {
+		holder.Options.Config.UploadRate = uploadRate
+		holder.Options.Config.Founder = false
+		if err := holder.Close(); err != nil {
+			t.Fatal(err)
+		}
+		cluster.Start(holder)
+	}
+	time.Sleep(30 * time.Second)
+}
+
+const readCount = 7
+
+// timeReads returns the sorted durations of readCount reads of data, each by a new reader.
+func timeReads(t *testing.T, cluster *nodetest.Cluster, data []byte) (durations []time.Duration) {
+	for range readCount {
+		time.Sleep(3 * time.Second)
+		reader := cluster.AddClient(nodetest.Options{NAT: netem.NATStrict, Link: newLink(20e6, 100e6)})
+		durations = append(durations, fetchFile(t, reader, [][]byte{data}))
+	}
+	return slices.Sorted(slices.Values(durations))
+}
+
+// compareWithStoppedHolders times new readers of data before and after it cuts the degraded holders off.
+func compareWithStoppedHolders(t *testing.T, cluster *nodetest.Cluster, data []byte, degraded []*nodetest.Member) error {
+	const maxExtraTime = 700 * time.Millisecond
+	slow := timeReads(t, cluster, data)
+	for _, holder := range degraded {
+		holder.SetCutOff(true)
+	}
+	stopped := timeReads(t, cluster, data)
+	t.Logf("slow %v, stopped %v", slow, stopped)
+	if extraTime := slow[readCount/2] - stopped[readCount/2]; extraTime > maxExtraTime {
+		return fmt.Errorf("the medians differ by %v, expected at most %v", extraTime, maxExtraTime)
+	}
+	return nil
+}
+
+// saveWithOneHealthyHolder returns a chunk of 3 MB and all but one of its holders, which are reachable. If natCount is positive,
 // the last holder is behind strict NAT.
-func saveWithOneHealthyHolder(t *testing.T, isRelayed bool) (_ *nodetest.Cluster, data []byte, others []*nodetest.Member) {
-	const reachableCount, natCount = 14, 4
+func saveWithOneHealthyHolder(t *testing.T, reachableCount, natCount int) (_ *nodetest.Cluster, data []byte, others []*nodetest.Member) {
 	cluster := nodetest.NewCluster(t, reachableCount+natCount, func(index int) nodetest.Options {
-		if isRelayed && index >= reachableCount {
+		if index >= reachableCount {
 			return nodetest.Options{NAT: netem.NATStrict}
 		}
 		return nodetest.Options{}
@@ -86,7 +145,7 @@ func saveWithOneHealthyHolder(t *testing.T, isRelayed bool) (_ *nodetest.Cluster
 		data = cluster.MakeData(3e6)
 		_, signers := cluster.Save(writer, data)
 		others = slices.DeleteFunc(slices.Clone(signers), func(m *nodetest.Member) bool { return m.Options.NAT == netem.NATStrict })
-		if !isRelayed {
+		if natCount == 0 {
 			return cluster, data, signers[1:]
 		}
 		if len(others) == len(signers)-1 {
