@@ -60,3 +60,5 @@ Files of 35 MB gained nothing measurable. Their handshakes are paced at that rat
 Downloads under 1 MB on slow links still exceed 1.5, and so do a few whose policer's burst ends in their middle (K50). An outage of 60 to 250 ms in a new reader's download of 3 MB makes it take up to 4.4 s instead of 0.75;
 the earlier reader took up to 8.9. This is the estimator's part of F513: with 4 of 5 holders behind policers, 4 of 168 reads of 3 MB still took 14 to 55 s instead of 1.
 In the one that we traced, a holder in its burst had passed for a witness, and its loss barred the others for a minute.
+A later trace, of 70 s, fits that cause: the sender limit cut the healthy holder's measured rate to 8 kB/s, it got no further range, and the limit began to rise after 58 s.
+F630 stays open, since that minute is what protects the send ratio on a policed downlink. See also [the F513 record](bugs/F513-slow-holders-ration-a-relay.md).

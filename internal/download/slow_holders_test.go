@@ -13,6 +13,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 )
 
+const readCount, maxExtraTime = 7, 700 * time.Millisecond
+
 var degradedUplinks = map[string]netem.Direction{
 	"128 kbit": {Rate: 128e3, Queue: time.Second}, "policed": {Rate: 256e3, PolicerBurst: 100e3}, "lossy": {Rate: 30e6, Loss: 0.5},
 }
@@ -23,9 +25,7 @@ func TestSlowOrLossyHoldersAreNoWorseThanStoppedOnes(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
 				cluster, data, degraded := saveWithOneHealthyHolder(t, 18, 0)
 				setUplinks(t, degraded, uplink)
-				if err := compareWithStoppedHolders(t, cluster, data, degraded); err != nil {
-					t.Error(err)
-				}
+				compareWithStoppedHolders(t, cluster, data, degraded)
 			})
 		})
 	}
@@ -39,7 +39,7 @@ func TestSlowOrLossyHoldersDoNotDelayARelayedOne(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
 				cluster, data, degraded := saveWithOneHealthyHolder(t, 14, 4)
 				setUplinks(t, degraded, uplink)
-				knownbug.ExpectFailure(t, "F513", compareWithStoppedHolders(t, cluster, data, degraded))
+				knownbug.ExpectFailure(t, "F513", checkRelayedReadTime(t, cluster, data))
 			})
 		})
 	}
@@ -51,9 +51,7 @@ func TestRateLimitedHoldersDoNotRationTheRelayOfAFastOne(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
 				cluster, data, degraded := saveWithOneHealthyHolder(t, 14, 4)
 				setUploadRates(t, cluster, degraded, uploadRate)
-				if err := compareWithStoppedHolders(t, cluster, data, degraded); err != nil {
-					t.Error(err)
-				}
+				compareWithStoppedHolders(t, cluster, data, degraded)
 			})
 		})
 	}
@@ -62,7 +60,6 @@ func TestRateLimitedHoldersDoNotRationTheRelayOfAFastOne(t *testing.T) {
 // Every reachable node is a relay of the fast holder, and all but one of them are rate-limited holders.
 func TestRouteSearchPrefersARelayThatIsNotASlowHolder(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		const maxDuration = 2 * time.Second // The slow holders alone need 8 s.
 		cluster, data, degraded := saveWithOneHealthyHolder(t, nat.RelayCount, 1)
 		for _, relay := range cluster.Nodes[:nat.RelayCount] {
 			if slices.Contains(degraded, relay) {
@@ -74,10 +71,8 @@ func TestRouteSearchPrefersARelayThatIsNotASlowHolder(t *testing.T) {
 			}
 		}
 		setUploadRates(t, cluster, degraded, 100e3)
-		durations := timeReads(t, cluster, data)
-		t.Logf("the reads took %v", durations)
-		if durations[readCount/2] > maxDuration {
-			t.Errorf("expected a median of at most %v", maxDuration)
+		if err := checkRelayedReadTime(t, cluster, data); err != nil {
+			t.Error(err)
 		}
 	})
 }
@@ -103,8 +98,6 @@ func setUploadRates(t *testing.T, cluster *nodetest.Cluster, holders []*nodetest
 	time.Sleep(30 * time.Second)
 }
 
-const readCount = 7
-
 // timeReads returns the sorted durations of readCount reads of data, each by a new reader.
 func timeReads(t *testing.T, cluster *nodetest.Cluster, data []byte) (durations []time.Duration) {
 	for range readCount {
@@ -116,16 +109,23 @@ func timeReads(t *testing.T, cluster *nodetest.Cluster, data []byte) (durations 
 }
 
 // compareWithStoppedHolders times new readers of data before and after it cuts the degraded holders off.
-func compareWithStoppedHolders(t *testing.T, cluster *nodetest.Cluster, data []byte, degraded []*nodetest.Member) error {
-	const maxExtraTime = 700 * time.Millisecond
+func compareWithStoppedHolders(t *testing.T, cluster *nodetest.Cluster, data []byte, degraded []*nodetest.Member) {
 	slow := timeReads(t, cluster, data)
 	for _, holder := range degraded {
 		holder.SetCutOff(true)
 	}
 	stopped := timeReads(t, cluster, data)
 	t.Logf("slow %v, stopped %v", slow, stopped)
-	if extraTime := slow[readCount/2] - stopped[readCount/2]; extraTime > maxExtraTime {
-		return fmt.Errorf("the medians differ by %v, expected at most %v", extraTime, maxExtraTime)
+	if slow[readCount/2] > stopped[readCount/2]+maxExtraTime {
+		t.Errorf("expected medians that differ by at most %v", maxExtraTime)
+	}
+}
+
+// checkRelayedReadTime compares the median read with the known time of a relayed holder that serves data alone.
+func checkRelayedReadTime(t *testing.T, cluster *nodetest.Cluster, data []byte) error {
+	const maxDuration = 1300*time.Millisecond + maxExtraTime
+	if durations := timeReads(t, cluster, data); durations[readCount/2] > maxDuration {
+		return fmt.Errorf("the reads took %v, expected a median of at most %v", durations, maxDuration)
 	}
 	return nil
 }
