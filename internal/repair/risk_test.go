@@ -189,8 +189,8 @@ func TestUploadsLeaveSpaceForUrgentRepair(t *testing.T) {
 	config := node.Config{Quota: chunksPerNode * footprint, Repair: repair.Config{UrgentDelay: 2 * time.Minute}}
 	runMixedNetwork(t, nodeCount, config, func(n *mixedNetwork) {
 		keys := n.fillNetwork(1000)
-		if count := countReplicas(n.Nodes); count < nodeCount*chunksPerNode*9/10 {
-			n.t.Errorf("uploads have stored %d replicas, expected at least 90%% of %d", count, nodeCount*chunksPerNode)
+		if count := countReplicas(n.Nodes); count < nodeCount*chunksPerNode*9/10 || count > nodeCount*chunksPerNode*97/100 {
+			n.t.Errorf("uploads have stored %d replicas, expected 90%% to 97%% of %d", count, nodeCount*chunksPerNode)
 		}
 		founders := slices.Clone(n.Nodes)
 		n.replaceNodes(nodeCount * 2 / 5)
