@@ -63,6 +63,15 @@ Of 120 readers of 10 kB on a last signer of 256 kbit/s, 68 to 97 timed out. The 
 The first run after the second row passed, and the test was taken for fixed. It is not deterministic, and only repeats showed the rest.
 A holder that lies can now keep a fetch waiting for hours without a block, as it already could with one block in each timeout. The fetch asks the other holders meanwhile.
 
+### A new position just before the timeout
+
+The test later failed in 1 of 74 runs. In the trace, a reader had position 2, got its next answer 12 s late, and had lost its position: it was given 50 at 24.3 s.
+Only a falling position restarted the timeout, which expired before the next retry could show one. Other readers got their first position after 17 to 20 s.
+A first position and each of the two allowed rises now restart the timeout too. `TestNewQueuePositionLeavesTimeToObserveAnAdvance` fails in both cases without that.
+
+Not fixed: in the same run, 8 readers that had been admitted in the first 5 s timed out with `holders_unreachable`. Six got no byte of the body, and two got one packet.
+They never had a position. The holder's side was not traced.
+
 ## A starved reader (K19, K22)
 
 A reader that read its socket every 4 or 6 s timed out. Its measure of lateness ended at 1 s and discounted single pauses, so its dials expired before it read the responses, and

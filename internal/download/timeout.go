@@ -69,23 +69,23 @@ func (f *fetch) isQueuedAt(now time.Time, s *source) bool {
 	return isAdmitting && !s.hasRoom(now) && now.Sub(s.path.deliveredAt) < f.request.Timeout/2 && f.isUsable(s)
 }
 
-// observeQueuePosition restarts the timeout if f has advanced in the queue of s. A late request loses its position, so
-// a holder may put f back maxRequeueCount times. That bounds how long it can keep f waiting without sending a block.
+// observeQueuePosition restarts the timeout if f has entered the queue of s or advanced in it. Entering counts because
+// only the next retry can show an advance, and the timeout could expire before it. A late request loses its position, so
+// a holder may requeue f maxRequeueCount times. That bounds how long it can keep f waiting without sending a block.
 func (f *fetch) observeQueuePosition(s *source, position uint32) {
 	const maxRequeueCount = 2
 	if position == 0 || position > wire.MaxQueuePosition {
 		return
 	}
 	switch {
-	case s.queuePosition == 0:
-	case position < s.queuePosition:
-		f.clock.restartWait()
+	case s.queuePosition == 0, position < s.queuePosition:
 	case position > s.queuePosition && s.requeueCount < maxRequeueCount:
 		s.requeueCount++
 	default:
 		return
 	}
 	s.queuePosition = position
+	f.clock.restartWait()
 }
 
 // observeAdmission restarts the timeout when s admits f from its queue, once for each block.

@@ -66,6 +66,35 @@ func TestOnlyAnAdvancingQueuePositionIsProgress(t *testing.T) {
 	}
 }
 
+// The holder states a new position less than one retry interval before the timeout, and the position then advances.
+func TestNewQueuePositionLeavesTimeToObserveAnAdvance(t *testing.T) {
+	const retryAfter = 5 * time.Second
+	for name, initialPosition := range map[string]uint32{"first position": 0, "requeued": 2} {
+		holder := newHolder(100 * megabit)
+		m := newModel(t, 100*megabit, holder)
+		enqueueAt, position := m.now.Add(DefaultTimeout-retryAfter/2), uint32(10)
+		holder.reject = func(wire.Get) *wire.Reject {
+			if m.now.Before(enqueueAt) {
+				rejection := wire.NewBusy(time.Second / 4)
+				rejection.QueuePosition = initialPosition
+				return rejection
+			}
+			if position == 0 {
+				return nil
+			}
+			rejection := wire.NewBusy(retryAfter)
+			rejection.QueuePosition = position
+			position--
+			return rejection
+		}
+		f := m.startFetch(m.addChunk(chunk.BlockSize))
+		m.runFor(time.Hour)
+		if result, isDone := m.results[f]; !isDone || result.Err != nil {
+			t.Errorf("%s: isDone %t and error %v, expected a completed fetch", name, isDone, result.Err)
+		}
+	}
+}
+
 func TestPartialBlockIsProgressOnlyWhileItGrows(t *testing.T) {
 	m := newModel(t, 100*megabit)
 	f, s, restartCount := m.startFetch(m.addChunk(chunk.MaxSize)), new(source), 0
