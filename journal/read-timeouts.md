@@ -70,7 +70,7 @@ Only a falling position restarted the timeout, which expired before the next ret
 A first position and each of the two allowed rises now restart the timeout too. `TestNewQueuePositionLeavesTimeToObserveAnAdvance` fails in both cases without that.
 
 Not fixed: in the same run, 8 readers that had been admitted in the first 5 s timed out with `holders_unreachable`. Six got no byte of the body, and two got one packet.
-They never had a position. The holder's side was not traced.
+They never had a position. The holder's side was not traced. With the change, 1 of 48 runs failed, with 28 timeouts that were not traced either.
 
 ## A starved reader (K19, K22)
 
