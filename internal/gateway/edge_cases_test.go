@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,13 +62,16 @@ func TestListingWithALinkIntoALostManifest(t *testing.T) {
 		t.Fatal(err)
 	}
 	requests := store.TakeRequests()
-	for _, fetchErr := range []error{download.ErrTimeout, download.ErrNotFound} {
-		store.BeforeFetch = func(_ context.Context, request download.Request) error {
-			if request.Key == requests[len(requests)-1].Key {
-				return fetchErr
-			}
-			return nil
+	// A canceled fetch of one case can still run during the next.
+	var currentErr atomic.Pointer[error]
+	store.BeforeFetch = func(_ context.Context, request download.Request) error {
+		if request.Key == requests[len(requests)-1].Key {
+			return *currentErr.Load()
 		}
+		return nil
+	}
+	for _, fetchErr := range []error{download.ErrTimeout, download.ErrNotFound} {
+		currentErr.Store(&fetchErr)
 		handler, target := New(Config{Resolver: files.NewResolver(store, 0)}), "/lumen/"+result.CID.String()+"/a/"
 		for _, accept := range []string{"text/html", "*/*"} {
 			response := sendRequest(handler, http.MethodGet, target, "Accept", accept)
