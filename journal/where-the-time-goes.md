@@ -87,3 +87,50 @@ To see the first on one machine, a scenario has to scale the budget down with th
 
 `peak-filled` on that code, seeds 1 to 3, could not upload its catalog: at 89 to 90% full, each run had 35 to 54 errors in its setup, and next to no download to measure.
 Lookups took 212 to 228 ms at the median, against 53 to 58 ms on empty disks. The retries of the uploads kept the host 88 to 90% busy, which is in those figures.
+
+## Gigabit readers on 1,000 nodes
+
+`peak-gigabit` at a6fb82f0 and with a5fea08's product, alternately, by the command in [the benchmarks](../docs/benchmarks.md#gigabit-readers-and-crashes).
+Seeds 1 to 3 are pooled from `--downloads`: 1,009 downloads, 277 of them by new readers. Each cell is **a5fea08 → a6fb82f0**. The causes are those of
+`download.typical` (the middle half) and `download.slowest` (1%), as means in units of the ideal time.
+
+| | Middle half | Of running readers | Of new readers | Slowest 11 | Slowest 8 running | Slowest 3 new |
+|---|---|---|---|---|---|---|
+| Slowdown p50, or p99 | 1.45 → 1.20 | 1.31 → 1.13 | 2.00 → 1.33 | 2.98 → 1.92 | 2.72 → 1.83 | 3.16 → 2.00 |
+| Payload | 0.55 → 0.56 | 0.54 → 0.56 | 0.54 → 0.54 | 0.40 → 0.56 | 0.47 → 0.57 | 0.33 → 0.59 |
+| Overhead | 0.07 → 0.06 | 0.07 → 0.06 | 0.05 → 0.06 | 0.04 → 0.08 | 0.05 → 0.09 | 0.04 → 0.10 |
+| Manifest | 0.10 → 0.11 | 0.10 → 0.09 | 0.17 → 0.18 | 0.25 → 0.17 | 0.18 → 0.10 | 0.34 → 0.20 |
+| First block | 0.13 → 0.11 | 0.13 → 0.09 | 0.17 → 0.16 | 0.32 → 0.15 | 0.22 → 0.11 | 0.44 → 0.11 |
+| Ramp-up | 0.20 → 0.09 | 0.09 → 0.07 | 0.69 → 0.15 | 0.15 → 0.23 | 0.44 → 0.34 | 0.00 → 0.20 |
+| Stalls | 0.10 → 0.04 | 0.07 → 0.04 | 0.20 → 0.04 | 2.15 → 0.05 | 1.09 → 0.03 | 2.07 → 0.15 |
+| Tail | 0.33 → 0.24 | 0.33 → 0.23 | 0.20 → 0.22 | 0.52 → 0.74 | 1.48 → 0.66 | 0.00 → 0.73 |
+
+| `download.phases`, ms: the range of the three seeds | p50, a5fea08 | p50, a6fb82f0 | p99, a5fea08 | p99, a6fb82f0 |
+|---|---|---|---|---|
+| Manifest | 92-100 | 91-96 | 357-478 | 347-436 |
+| First block | 233-242 | 201-212 | 659-702 | 573-599 |
+| 90% of the bytes | 1,040-1,221 | 857-895 | 2,883-4,622 | 2,628-4,293 |
+| The last 10% alone | 303-322 | 263-297 | 1,493-1,533 | 758-998 |
+
+The gain is mostly the ramp-up of new readers, and the stalls. The manifest is no faster. **The tail is now the largest wait**, in the middle half and among the slowest.
+The send ratio rose by 0.01 to 0.03, and uploads' share of the uplink fell by 1 to 6 points, at every seed.
+
+When a fifth of the nodes crash (`peak-gigabit-failure`, 506c8333), the median falls from 1.75 to 1.49, but the p99 of 549 downloads rises from 4.65 to 5.27.
+The slowest 6 spend 5.6 ideal times in the tail, against 2.6 before: at seed 3, the last 10% took 10 s at p99. The cause has not been traced. The host also dropped
+8 to 80 times as many packets as with a5fea08 in those runs, while its hypervisor withheld CPU time. In `peak-gigabit` it dropped no more than with a5fea08.
+
+## The earlier run on 20,000 nodes
+
+`drill` at 7b3324c. [The benchmarks](../docs/benchmarks.md#20000-nodes) have its other figures. `--label crowd` selects the crowd.
+
+```sh
+lumen-lab run scenarios/drill.toml --seed 4711 --host-sync --hosts ... --setup-time 150s
+lumen-lab report result-*.gz --cut-off ... --interval 60:100
+```
+
+| Phase (`--interval`) | Figure | Result | Goal |
+|---|---|---|---|
+| `peak` (60:100) | Send ratio; uploads' share of the uplink | **1.21**; **56-61%** | 1.15; 70% |
+| The machines return (190:230), 82% busy | Slowdown of 5,875 downloads | 1.24 / 2.56 | |
+| 1 GB (0:10, `--label large_file`) | Slowdown of 40 readers, p50 / maximum | 1.07 / 1.47 | 2 |
+| Catalog (60:190) | Adding a name, p50 / p90; resolving one | **2.3 / 6.0** s; 0.9 / **1.5** s | 1 s |
