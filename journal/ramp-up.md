@@ -46,6 +46,19 @@ Readers with uplinks of 5 and 10 Mbit/s were 0.1 slower than the others. At 3% l
 ACKs that are an eighth of the RTT apart, and a gain that rests during the ramp-up, took files of 200 MB on such an uplink from 1.35 to 1.26, and the send ratio from 1.16 to 1.14.
 Files of 35 MB gained nothing measurable. Their handshakes are paced at that rate too, which we did not change.
 
+## Which path refutes an overflow
+
+`TestHealthySignerDeliversBesideLossyOnes` failed 5 of 61 runs. A healthy holder's train refuted an overflow, but the next path with one packet without loss became the witness.
+If that path was lossy, it was refuted at once, which barred the healthy holder as a witness for a minute, and the capacity collapsed. A witness now needs its own run without loss.
+
+| Packets without loss that a witness needs; one batch each of that test's workload | Fetches | Over 5 s | Over 15 s | Slowest |
+|---|---|---|---|---|
+| Only the latest batch of packets | 8,332 | 24 | 9 | 30 s |
+| 7 | 8,372 | 4 | 2 | 45 s |
+| 12, chosen | 10,155 | 1 | 0 | 7.6 s |
+
+The remaining slow fetch had the right witness and capacity at 0.6 s; we did not find its cause. We did not repeat the sweep.
+
 ## What failed
 
 - **A permanent floor from the spacing** made short queues faster (1.42 against 1.72). But paced sources can make a policer look like a faster line, and four links then sent up to 1.62.

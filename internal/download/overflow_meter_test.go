@@ -84,3 +84,16 @@ func TestRandomLossIsNoOverflow(t *testing.T) {
 		}
 	}
 }
+
+func TestLossyPathIsNoWitnessForTheTrainOfAnother(t *testing.T) {
+	d, healthy, lossy := newPolicedDriver(), new(path), new(path)
+	for range 2 * minWitnessPackets {
+		d.receiveTrain(healthy, 1500, 100*megabit, 0)
+		d.observePathLoss(d.getTime(), lossy, 1, 0)
+		d.observePathLoss(d.getTime(), lossy, 3, 2)
+	}
+	if !lossy.witnessedAt.IsZero() || healthy.witnessedAt.IsZero() {
+		t.Errorf("witnessedAt is %v for the lossy path and %v for the healthy one, expected only the latter to be set",
+			lossy.witnessedAt, healthy.witnessedAt)
+	}
+}

@@ -58,6 +58,8 @@ type path struct {
 	// witnessedAt when it last served as a witness for sourceLoss.
 	losses               lossWindow
 	lossyAt, witnessedAt time.Time
+	// cleanPacketCount counts the packets since its latest loss.
+	cleanPacketCount int64
 
 	openCount        int
 	outstandingBytes int

@@ -34,13 +34,18 @@ type sourceLoss struct {
 func (d *downlink) observePathLoss(now time.Time, p *path, packetCount, missedCount int64) {
 	s := &d.sourceLoss
 	p.losses.addPackets(packetCount, missedCount)
+	p.cleanPacketCount += packetCount
+	if missedCount > 0 {
+		p.cleanPacketCount = 0
+	}
 	d.interval.pathCounts.add(p, packetCount, missedCount)
 	if p.receivedBytes >= minTrainBytes {
 		d.rampUp.observeTrain(p.uplinkRate) // A busy source sends whole blocks in turn.
 	}
 	// Such strong evidence counts from a path that has just lost packets, as after an outage, or just after a false witness.
 	isCredible := now.Sub(s.refutedAt) >= refutationTTL || now.Sub(p.lossyAt) >= pathLossTTL
-	if missedCount == 0 && isCredible && d.overflow.isRefuted() {
+	// The refuting bytes may be those of another path. A lossy p would be a false witness, and bar the true one.
+	if missedCount == 0 && p.cleanPacketCount >= minWitnessPackets && isCredible && d.overflow.isRefuted() {
 		p.losses = lossWindow{}
 		s.witnessedAt, p.witnessedAt = now, now
 		s.debt = max(s.debt, d.lossLimiter.excessCount)
