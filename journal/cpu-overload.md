@@ -156,4 +156,6 @@ The setup of `power-loss` with 24 real processes, three builds side by side with
 | Before the fixes | 2 | 16 to 25 s |
 | With both | 0 | 12 to 18 s, and once 28 s |
 
-The run of 28 s has not been traced. In one of 18 further runs, two nodes that had caught up each lacked one peer for 20 s; its cause is unknown.
+The run of 28 s has not been traced. In one of 18 further runs, two nodes that had caught up each lacked one peer for 20 s.
+The virtual test showed that in 10 of about 290 runs. Two nodes that join at once can each finish their lookup before the other is announced, and the next
+discovery of neighbors waited for the throttle. A node now asks its helper once more, 2 s after its first join: 0 of 400.

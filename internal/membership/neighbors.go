@@ -6,6 +6,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -18,6 +19,8 @@ const (
 	monitorInterval = 3 * time.Second
 	// discoveryInterval is how often a neighbor is asked for neighbors that this node lacks.
 	discoveryInterval = 20 * time.Second
+	// concurrentJoinDelay exceeds the usual duration of a join.
+	concurrentJoinDelay = 2 * time.Second
 )
 
 // probeSchedule has the time of the last ping to each monitored node.
@@ -62,6 +65,14 @@ func (s *Service) monitorNeighbors(ctx context.Context) {
 				s.workers.Go(func() { s.discoverNeighbors(ctx, sources[0]) })
 			}
 		}
+	}
+}
+
+// findConcurrentJoiners finds the neighbors whose join overlapped this node's, so that neither lookup had the other.
+// It completes the join, and so does not wait for the throttle.
+func (s *Service) findConcurrentJoiners(ctx context.Context, helper wire.Contact) {
+	if s.hasAddress() && rpc.Sleep(ctx, concurrentJoinDelay) {
+		s.discoverNeighbors(ctx, helper)
 	}
 }
 

@@ -195,6 +195,7 @@ func (s *Service) join(ctx context.Context) bool {
 		s.workers.Go(func() { s.probeBootstrapPeers(ctx) })
 	}
 	if !s.isJoined.Swap(true) {
+		s.workers.Go(func() { s.findConcurrentJoiners(ctx, helper) })
 		s.Logger.Info("joined the network", "reachability", s.GetReachability(), "peers", table.CountLive())
 	}
 	return true
