@@ -39,6 +39,10 @@ type Record struct {
 	Space Space `cbor:"11,keyasint,omitempty"`
 	// HasTakedowns is false while the node knows none, which spares a new reader the question.
 	HasTakedowns bool `cbor:"16,keyasint,omitempty"`
+	// Carriers are those that the node accepts at its addresses.
+	Carriers Carriers `cbor:"17,keyasint,omitempty"`
+	// UsesCarriers means that the node sends only over carriers that it dials.
+	UsesCarriers bool `cbor:"18,keyasint,omitempty"`
 }
 
 // HasAddress reports whether address, which is valid, is one of the node's.

@@ -63,6 +63,10 @@ func (r *Relay) handleConnect(request *rpc.Request, connect *wire.Connect) {
 		request.Reply(wire.NewReject(wire.ReasonNoRoute, errNotAttached))
 		return
 	}
+	if targetSession, _ := r.endpoint.FindSession(target.Key); targetSession.IsCarried || request.Session.IsCarried {
+		request.Reply(wire.NewReject(wire.ReasonUnsupported, errCarried))
+		return
+	}
 	release := r.dialGate.Acquire(request.Caller.ID, 1)
 	if release == nil {
 		request.Reply(wire.NewBusy(connectTimeout))

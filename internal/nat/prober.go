@@ -23,11 +23,19 @@ const (
 	controlCount = 3
 )
 
-var errDialBackTarget = errors.New("expected one prober or one target, at an address that may be dialed")
+var (
+	errDialBackTarget = errors.New("expected one prober or one target, at an address that may be dialed")
+	errCarried        = errors.New("a peer on a carrier has no UDP address")
+)
 
 // handleDialBack plays the helper if the request names a prober, and else the prober. Only a ping
 // that goes unanswered is reported as ReasonNoRoute.
 func (r *Relay) handleDialBack(request *rpc.Request, dialBack *wire.DialBack) {
+	if request.Session.IsCarried {
+		// The remote host of a carrier may be a proxy, and says nothing about the caller's UDP socket.
+		request.Reply(wire.NewReject(wire.ReasonUnsupported, errCarried))
+		return
+	}
 	contacts := rpc.ImportContacts(append(dialBack.Prober, dialBack.Target...), request.Session)
 	if len(contacts) != 1 || !contacts[0].Address.IsValid() {
 		request.Reply(wire.NewReject(wire.ReasonInvalid, errDialBackTarget))

@@ -30,6 +30,7 @@ type entry struct {
 	uplinkRate         uint32
 	space              identity.Space
 	version, weight    uint8
+	carriers           identity.Carriers
 	isAlwaysOn         bool
 	// isReportedUnresponsive lasts until a later record arrives, despite any direct contact.
 	isReportedUnresponsive bool
@@ -59,7 +60,7 @@ func (e *entry) getAddress() netip.AddrPort { return e.address.unpack() }
 func (e *entry) getContact() wire.Contact {
 	return wire.Contact{
 		Key: e.key, ID: e.id, Address: e.getAddress(), Version: e.version,
-		Weight: e.weight, AlwaysOn: e.isAlwaysOn, UplinkRate: e.uplinkRate, Space: e.space,
+		Weight: e.weight, AlwaysOn: e.isAlwaysOn, UplinkRate: e.uplinkRate, Space: e.space, Carriers: e.carriers,
 	}
 }
 
@@ -75,6 +76,7 @@ func (e *entry) setAlive(contact wire.Contact, alternate netip.AddrPort) {
 	e.isAlwaysOn = contact.AlwaysOn
 	e.uplinkRate = contact.UplinkRate
 	e.space = contact.Space
+	e.carriers = contact.Carriers
 	e.unresponsiveAt = 0
 }
 

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"bytes"
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -113,6 +114,8 @@ func (t *Table) mergeUnverified(entries []entry) {
 			next.lastSeenAt = e.lastSeenAt
 			next.handoverSequence = e.handoverSequence
 			*e = next
+		case e != nil && next.sequence == e.sequence && !e.isAuthentic:
+			e.carriers = cmp.Or(e.carriers, next.carriers) // The earlier source may have cleared them.
 		}
 	}
 	// One merge, from the end, replaces thousands of insertions that would each move half of the table.

@@ -188,7 +188,7 @@ func IsReachable(session transport.Session) bool {
 // an address in this node's family and scope. Like a record from table sync, that address is unverified.
 func (e *Endpoint) isProxied(session transport.Session) bool {
 	record := &getIdentity(session).record
-	if !session.Inbound || !record.Address.IsValid() {
+	if !session.Inbound || session.IsCarried || !record.Address.IsValid() {
 		return false
 	}
 	own, _ := e.Self.GetRecord()

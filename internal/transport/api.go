@@ -159,6 +159,9 @@ type Session struct {
 	Address netip.AddrPort
 	// IsOnLAN is set if Address is that of this endpoint's own router, which the packets bypass.
 	IsOnLAN bool
+	// IsCarried is set if the peer's packets arrive on a carrier that this endpoint has accepted. Address is then the
+	// carrier's remote host with port 0, which cannot be dialed.
+	IsCarried bool
 	// Types is the set that the peer advertised in this session.
 	Types TypeSet
 	// Value is what Config.Authenticate returned.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/flynn/noise"
+
+	"github.com/lumen-archive/lumen/internal/udp"
 )
 
 const (
@@ -136,6 +138,9 @@ func (e *Endpoint) recordFirstInitiationLoss(d *dialState) {
 // getSessionForCall returns the session for a new call to peer, and queues a dial if needed.
 func (e *Endpoint) getSessionForCall(peer Peer) (*session, error) {
 	address := netip.AddrPortFrom(peer.Address.Addr().Unmap(), peer.Address.Port())
+	if address.Port() == 0 {
+		address = netip.AddrPort{} // Only its session reaches a peer on a carrier.
+	}
 	s := e.sessionsByKey[peer.Key]
 	switch {
 	case s == nil:
@@ -153,6 +158,8 @@ func (e *Endpoint) getSessionForCall(peer Peer) (*session, error) {
 		// The session may come from a replayed initiation, so the caller's address wins.
 	case !s.isExpiring():
 		return s, nil
+	case !address.IsValid() && udp.IsCarrierAddress(s.address):
+		address = s.address
 	case !address.IsValid():
 		address = s.getPeerAddress()
 	}

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/lumen-archive/lumen/internal/udp"
 )
 
 // Peers can list any number of contacts at the router's address, so broadcasts are limited to one per
@@ -43,5 +45,11 @@ func (l *lanDialer) tryBroadcast(now instant, d *dialState) bool {
 }
 
 // getPeerAddress returns the address under which others know the peer. A LAN address stays inside the
-// transport, so it enters no routing table, and does not widen the scope of what the peer may list.
-func (s *session) getPeerAddress() netip.AddrPort { return cmp.Or(s.forwardedAddress, s.address) }
+// transport, so it enters no routing table, and does not widen the scope of what the peer may list. So does
+// the address of a carrier.
+func (s *session) getPeerAddress() netip.AddrPort {
+	if udp.IsCarrierAddress(s.address) {
+		return netip.AddrPortFrom(udp.GetCarrierRemote(s.address), 0)
+	}
+	return cmp.Or(s.forwardedAddress, s.address)
+}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"time"
+
+	"github.com/lumen-archive/lumen/internal/udp"
 )
 
 // The first byte of a datagram is one of these types, or has dataFlag set.
@@ -44,13 +46,8 @@ type (
 	resetToken [16]byte
 )
 
-// getIPOverhead returns the size of the IP and UDP headers of a datagram to or from address.
-func getIPOverhead(address netip.AddrPort) int {
-	if address.Addr().Is4() {
-		return 28
-	}
-	return 48
-}
+// getIPOverhead returns the size of the headers below a datagram to or from address.
+func getIPOverhead(address netip.AddrPort) int { return udp.GetIPOverhead(address) }
 
 // handshakeHeader starts an initiation, a response and a busy datagram. The latter two echo it.
 type handshakeHeader struct {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net/netip"
 	"time"
+
+	"github.com/lumen-archive/lumen/internal/udp"
 )
 
 const (
@@ -134,7 +136,7 @@ func (s *session) getSnapshot() Session {
 	rtt := &s.recovery.rtt
 	return Session{
 		Key: s.key, Address: s.getPeerAddress(), IsOnLAN: s.forwardedAddress.IsValid(), Types: s.peerTypes, Value: s.value,
-		Inbound: s.isInbound, Validated: s.dial == nil && s.accept == nil,
+		IsCarried: udp.IsCarrierAddress(s.address), Inbound: s.isInbound, Validated: s.dial == nil && s.accept == nil,
 		MinRTT: rtt.minimum, SmoothedRTT: rtt.smoothed, LatestRTT: rtt.latest, OutboundQueueDelay: s.congestion.delay.queue,
 		LastReceived: s.endpoint.epoch.Add(s.lastReceivedAt),
 	}

@@ -21,6 +21,7 @@ type Contact struct {
 	Version  uint8
 	Weight   uint8
 	AlwaysOn bool
+	Carriers identity.Carriers
 	// UplinkRate and Space are those of the node's record, or 0 if unknown. Of the lists, only Peers and snapshots carry them.
 	UplinkRate uint32
 	Space      identity.Space
@@ -41,6 +42,7 @@ func NewContact(record identity.Record) Contact {
 	return Contact{
 		Key: record.Key, ID: record.Key.ID(), Address: record.Address, Version: GetVersion(record.Capabilities),
 		Weight: record.Weight, AlwaysOn: record.AlwaysOn, UplinkRate: record.UplinkRate, Space: record.Space,
+		Carriers: record.Carriers & identity.CarriersMask,
 	}
 }
 
@@ -56,6 +58,9 @@ const (
 	flagCache
 )
 
+// carriersShift is the position of Contact.Carriers in the flags.
+const carriersShift = 6
+
 // contactHeaderSize covers key, flags, version and weight. An address and a port may follow.
 const contactHeaderSize = len(identity.PublicKey{}) + 3
 
@@ -67,7 +72,7 @@ func (list Contacts) MarshalBinary() ([]byte, error) {
 	data := make([]byte, 0, len(list)*(contactHeaderSize+6))
 	for _, contact := range list {
 		address := contact.Address.Addr()
-		var flags byte
+		flags := byte(contact.Carriers) << carriersShift
 		for bit, isSet := range [...]bool{address.Is4(), address.Is6(), contact.AlwaysOn, contact.Attached, contact.Replica, contact.Cache} {
 			if isSet {
 				flags |= 1 << bit
@@ -97,7 +102,7 @@ func (list *Contacts) UnmarshalBinary(data []byte) error {
 		contact := Contact{
 			Key: key, ID: key.ID(), Version: data[33], Weight: data[34],
 			AlwaysOn: flags&flagAlwaysOn != 0, Attached: flags&flagAttached != 0,
-			Replica: flags&flagReplica != 0, Cache: flags&flagCache != 0,
+			Replica: flags&flagReplica != 0, Cache: flags&flagCache != 0, Carriers: identity.Carriers(flags >> carriersShift),
 		}
 		data = data[contactHeaderSize:]
 		if flags&(flagIPv4|flagIPv6) != 0 {
