@@ -70,7 +70,7 @@ func (c *Client) getCatalog() catalog.Client {
 	return catalog.Client{Backend: c.backend, Network: c.network.ID, Timeout: c.timeout}
 }
 
-// Resolve turns CID[/PATH] or PUBLISHER/NAME[/PATH] into the arguments of the client's other methods.
+// Resolve turns CID[/PATH] or PUBLISHER/NAME[@EDITION][/PATH] into the arguments of the client's other methods.
 // Only a name needs the network, as in [Client.ResolveName].
 func (c *Client) Resolve(ctx context.Context, reference string) (cid CID, path string, err error) {
 	parsed, err := ParseReference(reference)
@@ -83,9 +83,14 @@ func (c *Client) Resolve(ctx context.Context, reference string) (cid CID, path s
 
 // ResolveName returns the latest edition of a name, and never one older than was acknowledged before
 // the call. Editions that a revocation has voided do not count. The error wraps [ErrNotFound] if the
-// name has none, and [ErrTimeout] in any doubt.
+// name has none, and [ErrTimeout] in any doubt. NAME@EDITION selects an edition, unless a name has that spelling.
 func (c *Client) ResolveName(ctx context.Context, publisher, name string) (CatalogEntry, error) {
 	return c.getCatalog().Resolve(ctx, publisher, name)
+}
+
+// ListEditions returns the editions of a name that NAME@EDITION resolves to, the oldest first.
+func (c *Client) ListEditions(ctx context.Context, publisher, name string) ([]CatalogEntry, error) {
+	return c.getCatalog().ListEditions(ctx, publisher, name)
 }
 
 // ListCatalog yields every entry that matches filter and was acknowledged before the call, or ends with an error.

@@ -52,23 +52,36 @@ type Client struct {
 	Timeout time.Duration
 }
 
-// Resolve returns the latest edition of a name that was acknowledged before the call, or a later one.
+// Resolve returns the latest edition of a name that was acknowledged before the call, or a later one. If there is no
+// such name, and it has the form NAME@EDITION, Resolve returns that edition of NAME.
 // Its error wraps download.ErrNotFound if there is none, and download.ErrTimeout in any doubt.
-func (c Client) Resolve(ctx context.Context, publisher, name string) (Entry, error) {
-	if err := CheckName(publisher, name); err != nil {
+func (c Client) Resolve(ctx context.Context, publisher, name string) (entry Entry, err error) {
+	baseName, edition := SplitEdition(name)
+	if err := CheckName(publisher, baseName); err != nil {
 		return Entry{}, err
 	}
-	head, err := c.readHead(ctx, HeadRequest{Publisher: publisher, Name: name})
+	head, err := c.readLiteralHead(ctx, publisher, name)
 	switch {
 	case err != nil:
-	case head.Doubt != "":
-		err = fmt.Errorf("%w: %s; `lumen catalog` lists the known editions, and publishing the name again ends this", download.ErrTimeout, head.Doubt)
-	case head.Current.Edition == 0:
-		err = fmt.Errorf("%w: the catalog has no such name", download.ErrNotFound)
+	case edition > 0 && !head.hasName():
+		entry, err = c.resolveEdition(ctx, publisher, baseName, edition)
 	default:
-		return head.Current, nil
+		entry, err = head.getCurrent()
 	}
-	return Entry{}, fmt.Errorf("resolve %s/%s: %w", publisher, name, err)
+	if err != nil {
+		return Entry{}, fmt.Errorf("resolve %s/%s: %w", publisher, name, err)
+	}
+	return entry, nil
+}
+
+func (h Head) getCurrent() (Entry, error) {
+	switch {
+	case h.Doubt != "":
+		return Entry{}, fmt.Errorf("%w: %s; `lumen catalog` lists the known editions, and publishing the name again ends this", download.ErrTimeout, h.Doubt)
+	case h.Current.Edition == 0:
+		return Entry{}, fmt.Errorf("%w: the catalog has no such name", download.ErrNotFound)
+	}
+	return h.Current, nil
 }
 
 func (c Client) getTimeout() time.Duration { return cmp.Or(c.Timeout, download.DefaultTimeout) }

@@ -26,6 +26,9 @@ const cursorChecksumSize = 8
 // computeCursorChecksum binds a cursor to its network and query. With others, it would skip entries.
 func computeCursorChecksum(network identity.NetworkID, query Query, body []byte) []byte {
 	scope := fmt.Appendf(nil, "%x %q %q %q %v ", network, Fold(query.Publisher), Fold(query.Name), query.Search, query.getKeys())
+	if query.Edition > 0 {
+		scope = fmt.Appendf(scope, "@%d ", query.Edition)
+	}
 	checksum := identity.DeriveStatementKey("catalog-cursor/1", append(scope, body...))
 	return checksum[:cursorChecksumSize]
 }

@@ -46,6 +46,8 @@ type Query struct {
 	wire.CatalogFilter
 	// Keys, unless it is zero, selects the positions of [Entry.GetKey].
 	Keys keyspace.Range `cbor:"4,keyasint"`
+	// Edition, unless it is 0, selects the entries with that number.
+	Edition uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 func (q Query) getKeys() keyspace.Range { return cmp.Or(q.Keys, keyspace.All) }
@@ -120,8 +122,16 @@ func (q Query) listLossRequests() (requests []PageRequest) {
 // VisitPages passes the entries that progress.Cursor does not stand for to visit, and updates progress after each
 // call that returns nil. The shards share one downlink, so it returns an *IncompleteError only once none of them
 // has made progress for c.Timeout. With a slow visit, they finish one after the other. A page with LostChunks means
-// that entries may be missing, which the caller has to report.
+// that entries may be missing, which the caller has to report. The name of query can be NAME@EDITION, as for Resolve.
 func (c Client) VisitPages(ctx context.Context, query Query, progress *Progress, visit func(Page) error) error {
+	query, err := c.selectEdition(ctx, query)
+	if err != nil {
+		return err
+	}
+	return c.visitPages(ctx, query, progress, visit)
+}
+
+func (c Client) visitPages(ctx context.Context, query Query, progress *Progress, visit func(Page) error) error {
 	if err := CheckFilter(query.CatalogFilter); err != nil {
 		return err
 	}

@@ -25,6 +25,7 @@ var ErrInvalidName = errors.New("invalid name")
 var cidPattern = regexp.MustCompile(`^((?i:baf[ky]r4i.*|baf[a-z0-9]{20,})|Qm[A-Za-z0-9]{44})$`)
 
 // Reference is CID[/PATH] or PUBLISHER/NAME[/PATH]. Name is empty in the first form, and CID in the second.
+// Name keeps a suffix @EDITION, which [Client.Resolve] interprets.
 type Reference struct {
 	CID                   manifest.CID
 	Publisher, Name, Path string
@@ -40,7 +41,8 @@ func ParseReference(text string) (Reference, error) {
 	}
 	name, path, _ := strings.Cut(rest, "/")
 	name = strings.TrimSpace(name)
-	return Reference{Publisher: first, Name: name, Path: path}, CheckName(first, name)
+	baseName, _ := SplitEdition(name)
+	return Reference{Publisher: first, Name: name, Path: path}, CheckName(first, baseName)
 }
 
 // CheckName returns an error that wraps ErrInvalidName unless PUBLISHER/NAME is well-formed.

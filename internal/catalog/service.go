@@ -86,6 +86,9 @@ func (q Query) newMatcher() func(*statement) bool {
 		if !s.isEntry() {
 			return s.magic == magicLost && !s.isOfName && keys.Contains(keyspace.GetPosition(s.lostChunk))
 		}
+		if q.Edition > 0 && s.Edition != q.Edition {
+			return false
+		}
 		return matches(s.Entry) && (q.Keys == keyspace.Range{} || keys.Contains(keyspace.GetPosition(s.GetKey())))
 	}
 }

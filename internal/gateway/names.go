@@ -44,7 +44,9 @@ func (g *gateway) resolveTarget(w *response, r *http.Request, view view, referen
 	for _, reference := range references {
 		entry, err := g.resolveName(r.Context(), reference.Publisher, reference.Name)
 		if err == nil {
-			found = append(found, target{view: view, root: entry.CID, path: reference.Path, publisher: reference.Publisher, name: reference.Name})
+			found = append(found, target{
+				view: view, root: entry.CID, path: reference.Path, publisher: reference.Publisher, name: reference.Name, entryName: entry.Name,
+			})
 		} else if !errors.Is(err, download.ErrNotFound) {
 			return target{}, err
 		}

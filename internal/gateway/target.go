@@ -30,15 +30,17 @@ type target struct {
 	view view
 	root manifest.CID
 	path string
-	// publisher and name are set if root is the latest edition of a name.
-	publisher, name string
+	// publisher and name are set if root is an edition of a name. name is as in the URL, and entryName lacks its @EDITION.
+	publisher, name, entryName string
 }
 
 // checkPaths returns takedown.ErrBlocked if Config.IsDenied refuses any of paths below the root of t.
 func (g *gateway) checkPaths(t target, paths ...string) error {
 	isDenied := func(itemPath string) bool {
-		return g.isDenied(catalog.Reference{CID: t.root, Path: itemPath}) ||
-			t.name != "" && g.isDenied(catalog.Reference{Publisher: t.publisher, Name: t.name, Path: itemPath})
+		isNameDenied := func(name string) bool {
+			return name != "" && g.isDenied(catalog.Reference{Publisher: t.publisher, Name: name, Path: itemPath})
+		}
+		return g.isDenied(catalog.Reference{CID: t.root, Path: itemPath}) || isNameDenied(t.name) || isNameDenied(t.entryName)
 	}
 	if g.isDenied != nil && slices.ContainsFunc(paths, isDenied) {
 		return takedown.ErrBlocked
