@@ -69,12 +69,18 @@ func (r *Reader) SetReadAheadLimit(end int64) {
 // StartTransfer seeks to offset, and starts to fetch length bytes for a remote client. The file must have them, and at
 // least one. isTentative says that the client may well stop early, as a media player does.
 func (r *Reader) StartTransfer(offset, length int64, isTentative bool) error {
+	return r.startTransfer(offset, length, isTentative, false)
+}
+
+func (r *Reader) startTransfer(offset, length int64, isTentative, hasReservation bool) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.offset = offset
 	r.plan = readPlan{declaredEnd: offset + length, isTentative: isTentative, isRemote: true}
 	r.stopStreamLocked()
 	r.stream = r.resolver.newStream(r.item, r.offset)
+	r.stream.hasReservation = hasReservation
+	defer r.stream.releaseReservation()
 	return maskEOF(r.stream.ensureFilled(r.ctx, r.plan))
 }
 

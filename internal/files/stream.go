@@ -46,6 +46,8 @@ type stream struct {
 	isFilled bool
 	// isCounted means that the stream counts toward Memory.streamCount.
 	isCounted bool
+	// hasReservation means that Memory.waitCount includes the stream, which has no range yet.
+	hasReservation bool
 
 	rate readRate
 	// The reader has waited for waitTime in all, and rate includes recordedWaitTime of that.
@@ -257,6 +259,7 @@ func (s *stream) fill(ctx context.Context, plan readPlan) error {
 
 func (s *stream) addRange(ctx context.Context, e Extent, readAhead int64) {
 	pinned := s.resolver.pinRange(ctx, e, s.id)
+	s.passReservation(pinned.segment)
 	s.next += int64(pinned.Length)
 	s.ranges = append(s.ranges, s.resolver.memory.detachIfOversized(pinned, readAhead))
 }

@@ -84,7 +84,7 @@ func selectRanges(w *response, r *http.Request, etag string, size int64) (ranges
 func (g *gateway) sendRanges(w *response, r *http.Request, t target, item files.Item, ranges []byteRange) error {
 	reader := g.resolver.OpenForTransfers(r.Context(), item)
 	defer reader.Close()
-	if err := g.startBody(r.Context(), w, item, reader, ranges); err != nil {
+	if err := startBody(w, reader, ranges); err != nil {
 		return err
 	}
 	if err := g.describeContent(w, r, t, item, reader, ranges); err != nil {
@@ -101,7 +101,7 @@ func (g *gateway) sendRanges(w *response, r *http.Request, t target, item files.
 }
 
 // startBody admits the body, and starts to fetch it, so that the content type takes no round trip of its own.
-func (g *gateway) startBody(ctx context.Context, w *response, item files.Item, reader *files.Reader, ranges []byteRange) error {
+func startBody(w *response, reader *files.Reader, ranges []byteRange) error {
 	var length int64
 	for _, part := range ranges {
 		length += part.getLength()
@@ -114,9 +114,7 @@ func (g *gateway) startBody(ctx context.Context, w *response, item files.Item, r
 		if err := w.ticket.beginDownload(); err != nil {
 			return err
 		}
-		if err := g.resolver.WaitForDownlink(ctx, item, first.start); err != nil {
-			return err
-		}
+		return reader.StartLongTransfer(first.start, first.getLength(), first.isOpen)
 	}
 	return reader.StartTransfer(first.start, first.getLength(), first.isOpen)
 }
