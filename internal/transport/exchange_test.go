@@ -148,7 +148,8 @@ func TestSlowHandlerAndCancel(t *testing.T) {
 		if err := request.Respond(Message{Type: typeData, Body: testData(), Class: ClassRead, Release: func() { close(released) }}); err != nil {
 			t.Fatal(err)
 		}
-		time.Sleep(time.Second)
+		// The uplink's estimate converges from above, and after 1 s is still 50% too high for 1 loss pattern in 200.
+		time.Sleep(1500 * time.Millisecond)
 		if request.GetReadPosition(0).OwnBytes == 0 || b.GetLoad().ReadDelay < 4*time.Second {
 			t.Errorf("load = %+v, expected several seconds of queue", b.GetLoad())
 		}
