@@ -5,19 +5,16 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	_ "embed"
 	"errors"
 	"io"
-	"net/http"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"unicode/utf8"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/media"
 )
 
 // headSize is how much of a file decides its type and encoding.
@@ -26,38 +23,9 @@ const headSize = chunk.BlockSize
 // maxCharsetScanSize bounds the search for a character outside ASCII.
 const maxCharsetScanSize = 1 << 20
 
-//go:embed media_types.txt
-var mediaTypesSource string
-
-// mediaTypes is the gateway's own table, since responses are cached for a year and must not
-// depend on the host's.
-type mediaTypes struct{ byExtension, extensions map[string]string }
-
-var getMediaTypes = sync.OnceValue(func() mediaTypes {
-	table := mediaTypes{byExtension: map[string]string{}, extensions: map[string]string{}}
-	for line := range strings.Lines(mediaTypesSource) {
-		fields := strings.Fields(line)
-		table.extensions[fields[0]] = "." + fields[1]
-		for _, extension := range fields[1:] {
-			table.byExtension["."+extension] = cmp.Or(table.byExtension["."+extension], fields[0])
-		}
-	}
-	return table
-})
-
-// findMediaType returns the type that name's extension implies, or "".
-func findMediaType(name string) string {
-	return getMediaTypes().byExtension[strings.ToLower(path.Ext(name))]
-}
-
 // needsHead reports whether the Content-Type of a file of mediaType depends on its first bytes.
 func needsHead(mediaType string) bool {
 	return mediaType == "" || strings.HasPrefix(mediaType, "text/")
-}
-
-func detectMediaType(head []byte) string {
-	mediaType, _, _ := strings.Cut(http.DetectContentType(head), ";")
-	return mediaType
 }
 
 var encodingDeclaration = regexp.MustCompile(`(?i)charset\s*=|@charset|<\?xml`)
@@ -97,7 +65,7 @@ func canDeclareEncoding(mediaType string) bool {
 // extendASCIIHead appends the first later bytes of a plain text file that can show its encoding, if head does not.
 // It reads at most maxCharsetScanSize bytes, so only a response with the whole file can afford it.
 func (g *gateway) extendASCIIHead(ctx context.Context, item files.Item, name string, head []byte) ([]byte, error) {
-	mediaType := cmp.Or(findMediaType(name), detectMediaType(head))
+	mediaType := cmp.Or(media.FindType(name), media.DetectType(head))
 	if item.Content.Size == int64(len(head)) || !isASCII(head) || !strings.HasPrefix(mediaType, "text/") || canDeclareEncoding(mediaType) {
 		return head, nil
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/media"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -48,8 +49,8 @@ func getUnvalidatedRange(r *http.Request) string {
 // requestsPart reports whether r has no validator, and asks for less than all of a body of size bytes, which is 0 if unknown.
 func requestsPart(r *http.Request, size int64) bool {
 	rangeSet := getUnvalidatedRange(r)
-	first, isSingle := parseRange(rangeSet, max(size, 1))
-	isWhole := isSingle && strings.HasPrefix(rangeSet, "0-") && first.end >= size
+	first, isSingle := media.ParseRange(rangeSet, max(size, 1))
+	isWhole := isSingle && strings.HasPrefix(rangeSet, "0-") && first.End >= size
 	return rangeSet != "" && !isWhole
 }
 

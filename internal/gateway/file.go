@@ -13,6 +13,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/media"
 )
 
 // optionalHeadTimeout is how long a range waits for the bytes that only determine its content type.
@@ -63,7 +64,7 @@ func (g *gateway) serveFile(w *response, r *http.Request, t target, item files.I
 }
 
 // selectRanges returns the parts of a file of size bytes that are the body, and sets the status and the length of w.
-func selectRanges(w *response, r *http.Request, etag string, size int64) (ranges []byteRange, err error) {
+func selectRanges(w *response, r *http.Request, etag string, size int64) (ranges []media.Range, err error) {
 	header, rangeSet := w.Header(), getRangeSet(r)
 	header.Set("Accept-Ranges", "bytes")
 	if rangeSet == "" || size == 0 || !matchesIfRange(r, etag) {
@@ -71,17 +72,17 @@ func selectRanges(w *response, r *http.Request, etag string, size int64) (ranges
 		if r.Method == http.MethodHead || size == 0 {
 			return nil, nil
 		}
-		return []byteRange{{end: size}}, nil
+		return []media.Range{{End: size}}, nil
 	}
 	if ranges, err = parseRanges(rangeSet, size); len(ranges) == 1 {
-		header.Set("Content-Range", ranges[0].formatContentRange(size))
-		header.Set("Content-Length", strconv.FormatInt(ranges[0].getLength(), 10))
+		header.Set("Content-Range", ranges[0].FormatContentRange(size))
+		header.Set("Content-Length", strconv.FormatInt(ranges[0].GetLength(), 10))
 	}
 	w.WriteHeader(http.StatusPartialContent)
 	return ranges, err
 }
 
-func (g *gateway) sendRanges(w *response, r *http.Request, t target, item files.Item, ranges []byteRange) error {
+func (g *gateway) sendRanges(w *response, r *http.Request, t target, item files.Item, ranges []media.Range) error {
 	reader := g.resolver.OpenForTransfers(r.Context(), item)
 	defer reader.Close()
 	if err := startBody(w, reader, ranges); err != nil {
@@ -94,17 +95,17 @@ func (g *gateway) sendRanges(w *response, r *http.Request, t target, item files.
 	case 0:
 		return nil
 	case 1:
-		_, err := reader.CopyTo(w, ranges[0].getLength())
+		_, err := reader.CopyTo(w, ranges[0].GetLength())
 		return err
 	}
 	return g.sendParts(r.Context(), w, item, reader, ranges)
 }
 
 // startBody admits the body, and starts to fetch it, so that the content type takes no round trip of its own.
-func startBody(w *response, reader *files.Reader, ranges []byteRange) error {
+func startBody(w *response, reader *files.Reader, ranges []media.Range) error {
 	var length int64
 	for _, part := range ranges {
-		length += part.getLength()
+		length += part.GetLength()
 	}
 	if length == 0 {
 		return nil
@@ -114,29 +115,29 @@ func startBody(w *response, reader *files.Reader, ranges []byteRange) error {
 		if err := w.ticket.beginDownload(); err != nil {
 			return err
 		}
-		return reader.StartLongTransfer(first.start, first.getLength(), first.isOpen)
+		return reader.StartLongTransfer(first.Start, first.GetLength(), first.IsOpen)
 	}
-	return reader.StartTransfer(first.start, first.getLength(), first.isOpen)
+	return reader.StartTransfer(first.Start, first.GetLength(), first.IsOpen)
 }
 
 var headBuffers = sync.Pool{New: func() any { return new([headSize]byte) }}
 
 // describeContent sets the headers that follow from the file's name and, where that does not decide, its first bytes.
-func (g *gateway) describeContent(w *response, r *http.Request, t target, item files.Item, reader *files.Reader, ranges []byteRange) (err error) {
+func (g *gateway) describeContent(w *response, r *http.Request, t target, item files.Item, reader *files.Reader, ranges []media.Range) (err error) {
 	name, size := cmp.Or(getParameter(r, "filename"), t.path), item.Content.Size
-	if !needsHead(findMediaType(name)) || size == 0 {
+	if !needsHead(media.FindType(name)) || size == 0 {
 		describeFile(w.Header(), r, t, name, nil, false)
 		return nil
 	}
 	buffer := headBuffers.Get().(*[headSize]byte)
 	defer headBuffers.Put(buffer)
 	head := buffer[:min(headSize, size)]
-	if len(ranges) > 0 && ranges[0].start >= int64(len(head)) {
+	if len(ranges) > 0 && ranges[0].Start >= int64(len(head)) {
 		head, err = g.readOptionalHead(r.Context(), item, head)
 	} else {
 		head, err = readHead(reader, head)
 	}
-	if isWhole := len(ranges) == 0 || ranges[0].getLength() == size; isWhole && err == nil {
+	if isWhole := len(ranges) == 0 || ranges[0].GetLength() == size; isWhole && err == nil {
 		head, err = g.extendASCIIHead(r.Context(), item, name, head)
 	}
 	if err != nil {
@@ -174,13 +175,13 @@ func (g *gateway) readOptionalHead(ctx context.Context, item files.Item, buffer 
 
 // describeFile sets the headers that follow from a file's name, which may be empty, and its head.
 func describeFile(header http.Header, r *http.Request, t target, name string, head []byte, isHeadUnknown bool) {
-	mediaType := findMediaType(name)
+	mediaType := media.FindType(name)
 	if mediaType == "" {
-		mediaType = detectMediaType(head)
+		mediaType = media.DetectType(head)
 	}
 	contentType := formatContentType(mediaType, head)
 	if isHeadUnknown {
-		mediaType = cmp.Or(findMediaType(name), "application/octet-stream")
+		mediaType = cmp.Or(media.FindType(name), "application/octet-stream")
 		contentType = mediaType
 	}
 	header.Set("Content-Type", contentType)
@@ -192,7 +193,7 @@ func describeFile(header http.Header, r *http.Request, t target, name string, he
 		return
 	}
 	if name == "" {
-		name = t.root.String() + getMediaTypes().extensions[mediaType]
+		name = t.root.String() + media.FindExtension(mediaType)
 	}
 	header.Set("Content-Disposition", mime.FormatMediaType(disposition, map[string]string{"filename": path.Base(name)}))
 }

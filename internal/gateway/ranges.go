@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,6 +15,7 @@ import (
 	"sync"
 
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/media"
 )
 
 const (
@@ -36,19 +36,6 @@ func (e rangeError) Error() string {
 	return fmt.Sprintf("the ranges are malformed, more than %d, or outside the file of %d bytes", maxRangeCount, e.size)
 }
 
-// byteRange is a half-open range of a file.
-type byteRange struct {
-	start, end int64
-	// isOpen means that the client has named no end.
-	isOpen bool
-}
-
-func (b byteRange) getLength() int64 { return b.end - b.start }
-
-func (b byteRange) formatContentRange(size int64) string {
-	return "bytes " + strconv.FormatInt(b.start, 10) + "-" + strconv.FormatInt(b.end-1, 10) + "/" + strconv.FormatInt(size, 10)
-}
-
 // getRangeSet returns what follows "bytes=" in the Range of a GET, or "". Other methods and units have no ranges.
 func getRangeSet(r *http.Request) string {
 	unit, rangeSet, _ := strings.Cut(joinHeader(r, "Range"), "=")
@@ -60,17 +47,17 @@ func getRangeSet(r *http.Request) string {
 
 // parseRanges returns the satisfiable ranges of a file of size bytes. They do not overlap, so a response is never
 // much larger than the file.
-func parseRanges(rangeSet string, size int64) ([]byteRange, error) {
-	var ranges []byteRange
+func parseRanges(rangeSet string, size int64) ([]media.Range, error) {
+	var ranges []media.Range
 	for element := range strings.SplitSeq(rangeSet, ",") {
 		if element = strings.TrimSpace(element); element == "" {
 			continue
 		}
-		parsed, isValid := parseRange(element, size)
+		parsed, isValid := media.ParseRange(element, size)
 		if !isValid {
 			return nil, rangeError{size: size}
 		}
-		if parsed.getLength() > 0 {
+		if parsed.GetLength() > 0 {
 			ranges = append(ranges, parsed)
 		}
 	}
@@ -80,38 +67,15 @@ func parseRanges(rangeSet string, size int64) ([]byteRange, error) {
 	return ranges, nil
 }
 
-// parseRange returns an empty range for one that is not satisfiable.
-func parseRange(text string, size int64) (_ byteRange, isValid bool) {
-	firstText, lastText, hasDash := strings.Cut(text, "-")
-	first, hasFirst := parsePosition(firstText)
-	last, hasLast := parsePosition(lastText)
-	start := int64(min(first, uint64(size)))
-	switch {
-	case firstText == "" && hasLast:
-		return byteRange{start: size - int64(min(last, uint64(size))), end: size}, true
-	case hasFirst && hasDash && lastText == "":
-		return byteRange{start: start, end: size, isOpen: true}, true
-	case hasFirst && hasLast && first <= last:
-		return byteRange{start: start, end: int64(min(last, uint64(size-1))) + 1}, true
-	}
-	return byteRange{}, false
-}
-
-// parsePosition saturates a number that overflows.
-func parsePosition(text string) (position uint64, isValid bool) {
-	position, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64)
-	return position, err == nil || errors.Is(err, strconv.ErrRange)
-}
-
 // mergeOverlaps keeps the client's order unless ranges overlap.
-func mergeOverlaps(ranges []byteRange) []byteRange {
+func mergeOverlaps(ranges []media.Range) []media.Range {
 	if len(ranges) < 2 {
 		return ranges
 	}
-	var merged []byteRange
-	for _, next := range slices.SortedFunc(slices.Values(ranges), func(a, b byteRange) int { return cmp.Compare(a.start, b.start) }) {
-		if last := len(merged) - 1; last >= 0 && next.start < merged[last].end {
-			merged[last].end = max(merged[last].end, next.end)
+	var merged []media.Range
+	for _, next := range slices.SortedFunc(slices.Values(ranges), func(a, b media.Range) int { return cmp.Compare(a.Start, b.Start) }) {
+		if last := len(merged) - 1; last >= 0 && next.Start < merged[last].End {
+			merged[last].End = max(merged[last].End, next.End)
 		} else {
 			merged = append(merged, next)
 		}
@@ -123,15 +87,15 @@ func mergeOverlaps(ranges []byteRange) []byteRange {
 }
 
 // sendParts sends ranges as multipart/byteranges. The transfer of the first has started, and w has the file's Content-Type.
-func (g *gateway) sendParts(ctx context.Context, w *response, item files.Item, reader *files.Reader, ranges []byteRange) error {
+func (g *gateway) sendParts(ctx context.Context, w *response, item files.Item, reader *files.Reader, ranges []media.Range) error {
 	boundary, partHeaders := rand.Text(), make([]string, len(ranges))
 	trailer := "\r\n--" + boundary + "--\r\n"
 	length := int64(len(trailer))
 	for index, part := range ranges {
 		// zsync expects the line break before the first boundary too.
 		partHeaders[index] = fmt.Sprintf("\r\n--%s\r\nContent-Type: %s\r\nContent-Range: %s\r\n\r\n",
-			boundary, w.Header().Get("Content-Type"), part.formatContentRange(item.Content.Size))
-		length += int64(len(partHeaders[index])) + part.getLength()
+			boundary, w.Header().Get("Content-Type"), part.FormatContentRange(item.Content.Size))
+		length += int64(len(partHeaders[index])) + part.GetLength()
 	}
 	w.Header().Set("Content-Type", "multipart/byteranges; boundary="+boundary)
 	w.Header().Set("Content-Length", strconv.FormatInt(length, 10))
@@ -144,14 +108,14 @@ func (g *gateway) sendParts(ctx context.Context, w *response, item files.Item, r
 	for index, part := range ranges {
 		for ; nextPrefetch < min(index+partLookahead, len(ranges)); nextPrefetch++ {
 			later := ranges[nextPrefetch]
-			prefetches.Go(func() { g.resolver.Prefetch(ctx, item, later.start, min(later.getLength(), partPrefetchSize)) })
+			prefetches.Go(func() { g.resolver.Prefetch(ctx, item, later.Start, min(later.GetLength(), partPrefetchSize)) })
 		}
 		if index > 0 {
-			if err := reader.StartTransfer(part.start, part.getLength(), false); err != nil {
+			if err := reader.StartTransfer(part.Start, part.GetLength(), false); err != nil {
 				return err
 			}
 		}
-		if _, err := reader.CopyTo(&prefixWriter{output: w, prefix: partHeaders[index]}, part.getLength()); err != nil {
+		if _, err := reader.CopyTo(&prefixWriter{output: w, prefix: partHeaders[index]}, part.GetLength()); err != nil {
 			return err
 		}
 	}
