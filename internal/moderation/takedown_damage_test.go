@@ -9,7 +9,6 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/backend/archivetest"
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/placement"
 )
@@ -50,11 +49,9 @@ func TestDamagedReplicaOfABlockedChunkIsReplaced(t *testing.T) {
 
 func TestDamagedOptionalReplicaOfABlockedChunkIsReplaced(t *testing.T) {
 	archivetest.Run(t, placement.MaxReplicaCount+2, map[string]int{"a": 2 << 20}, func(t *testing.T, a *archivetest.Archive) {
-		var violation error
 		if liveCount := damageBlockedReplicas(t, a, placement.MaxReplicaCount, 1); liveCount != placement.MaxReplicaCount {
-			violation = fmt.Errorf("%d verified replicas, expected %d", liveCount, placement.MaxReplicaCount)
+			t.Errorf("%d verified replicas, expected %d", liveCount, placement.MaxReplicaCount)
 		}
-		knownbug.ExpectFailure(t, "F700", violation)
 	})
 }
 

@@ -89,16 +89,29 @@ func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error
 
 // ReplaceDamagedReplica is RepairChunk for a holder that cannot copy key itself.
 func (s *Service) ReplaceDamagedReplica(ctx context.Context, key chunk.Key) error {
-	_, err := s.restoreHealth(ctx, key, func(ctx context.Context, key chunk.Key) (*survey, error) {
-		v, err := s.surveyChunk(ctx, key, fullDepth)
-		if err != nil {
+	var latest *survey
+	_, err := s.restoreHealth(ctx, key, func(ctx context.Context, key chunk.Key) (_ *survey, err error) {
+		if latest, err = s.surveyChunk(ctx, key, fullDepth); err != nil {
 			return nil, err
 		}
 		size, _ := s.Store.GetSize(key)
-		v.markHandoffSigners(s.GetAllDenylistedBlocks(key, size), size)
-		return v, nil
+		latest.markHandoffSigners(s.GetAllDenylistedBlocks(key, size), size)
+		return latest, nil
 	})
+	if err == nil {
+		s.requestOptionalReplicas(ctx, latest)
+	}
 	return err
+}
+
+// requestOptionalReplicas reports a shortage beyond the fifth replica of a healthy chunk. The other holders would
+// not notice it, because their scans count a damaged holder as present.
+func (s *Service) requestOptionalReplicas(ctx context.Context, v *survey) {
+	sources, targetCount := placement.Rank(v.key, v.listSources()), s.getReplicaCount(v.key)
+	if len(sources) < targetCount {
+		request := &wire.Repair{Keys: []chunk.Key{v.key}, ReachableCount: uint8(len(sources)), TargetCount: uint8(targetCount)}
+		_, _ = s.callWhileBusy(ctx, sources[0], request, &wire.Accept{}, 0) // The next failed rewrite asks again.
+	}
 }
 
 func (s *Service) restoreHealth(ctx context.Context, key chunk.Key, surveyHolders surveyFunc) (Health, error) {

@@ -144,7 +144,7 @@ func (q *queue) measureBacklog() (chunkCount int, byteCount int64) {
 // enqueueRequest lets no peer ask for optional replicas, whose number only the holders know.
 func (s *Service) enqueueRequest(message *wire.Repair) {
 	for _, key := range message.Keys {
-		s.enqueueChunk(key, int(message.ReachableCount), min(int(message.TargetCount), placement.ReplicaCount))
+		s.enqueueChunk(key, int(message.ReachableCount), min(int(message.TargetCount), s.getReplicaCount(key)))
 	}
 }
 

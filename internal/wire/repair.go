@@ -20,7 +20,7 @@ type Repair struct {
 	// ReachableCount is how many holders of each chunk the sender can reach. It sets the priority.
 	// 0 marks the request of a user, who is waiting.
 	ReachableCount uint8 `cbor:"2,keyasint,omitempty"`
-	// TargetCount is how many reachable holders each chunk should have, at most 5.
+	// TargetCount is how many reachable holders each chunk should have. The receiver caps it at the chunk's own count.
 	TargetCount uint8 `cbor:"3,keyasint,omitempty"`
 
 	// Query asks about one chunk. It is a field, not a message type, so that every relay passes it
