@@ -133,6 +133,10 @@ With one reachable host of 3 disks and one behind NAT of 4, among 30 real proces
 The planner puts a holder's host before full nodes, which is right for a missing replica and wrong for a move. Among 36 real processes that were over 90% full,
 nodes handed replicas to a second disk of a co-holder. A move now requires a new host, unless the moving node shares its host with a co-holder already.
 
+The same order let about 1 upload in 70 take 2 to 4 receipts from one host (F682). Two rules were considered. Requiring 3 hosts, as `check` does, still allows three receipts from one.
+Requiring 5 hosts everywhere would make each write in a network of 5 or 6 machines wait for all of them. So uploads, their completion and optional replicas require a new host where the 20 closest nodes span 10.
+On the same 36 processes, none of 426 uploads then had two receipts from one host, and the first refusal came at 93.9% full.
+
 ## A wrong guess
 
 Large reachable disks got a third of their share in the first test of whole nodes, although the model was right. A session keeps the record of its handshake, and each answer restored that

@@ -39,6 +39,32 @@ func TestSaveOnFullNodesIsRefused(t *testing.T) {
 	})
 }
 
+func TestSaveIsRefusedRatherThanSignedByTwoDisksOfOneHost(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const hostsWithRoom = 4
+		cluster := nodetest.NewCluster(t, 12, func(index int) nodetest.Options {
+			if index < hostsWithRoom {
+				return nodetest.Options{}
+			}
+			return nodetest.Options{Config: node.Config{Quota: 50_000}}
+		})
+		secondDisk, data := cluster.AddSecondDisk(cluster.Nodes[0]), cluster.MakeData(100_000)
+		time.Sleep(30 * time.Second)
+		writer := cluster.AddClient(nodetest.Options{})
+		_, err := writer.SaveChunk(t.Context(), data, cluster.Publisher)
+		assertRefused(t, err, "full (8 nodes)")
+
+		// The holders try to complete the upload meanwhile.
+		time.Sleep(5 * time.Minute)
+		cluster.AddNode(nodetest.Options{})
+		time.Sleep(30 * time.Second)
+		_, signers := cluster.Save(writer, data)
+		if slices.Contains(signers, cluster.Nodes[0]) && slices.Contains(signers, secondDisk) {
+			t.Error("both disks of one host have signed, expected at most one")
+		}
+	})
+}
+
 func TestSaveNeedsAnUnrevokedPublisher(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 30, nil)

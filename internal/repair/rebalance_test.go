@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/takedown"
-	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 func TestJoinersTakeOverReplicasFromFullNodesOnly(t *testing.T) {
@@ -53,12 +51,7 @@ func TestRebalancingMovesNoReplicaToTheHostOfACoholder(t *testing.T) {
 			n.Save(n.client, n.MakeData(30_000))
 		}
 		n.restartAsFull(n.Nodes)
-		// Emulated hosts cannot share an address, and of a node behind NAT only the host tag is known.
-		firstDisk, address := n.Nodes[0], netip.AddrFrom4([4]byte{99, 0, 0, 1})
-		for wire.NewHostTag(address) != wire.NewHostTag(firstDisk.GetAddress().Addr()) {
-			address = address.Next()
-		}
-		secondDisk := n.AddNode(nodetest.Options{Address: address, NAT: netem.NATStrict})
+		firstDisk, secondDisk := n.Nodes[0], n.AddSecondDisk(n.Nodes[0])
 		time.Sleep(3 * time.Minute)
 		for _, key := range keys {
 			if holders := n.listHolders(key); slices.Contains(holders, firstDisk) && slices.Contains(holders, secondDisk) {

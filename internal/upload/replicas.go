@@ -131,6 +131,10 @@ func (w *write) getStageGoal() placement.Goal {
 	if !w.job.IsRepair {
 		goal.Demand = placement.HighDemand
 	}
+	// A second disk of one host is better than a missing replica of a saved chunk, and is no reason to call a chunk saved.
+	if restoresSavedChunk := w.stage.Priority > wire.PriorityOptional; !restoresSavedChunk && !placement.HasFewHosts(w.neighborhood.Closest) {
+		goal.RequiresNewHost = true
+	}
 	return goal
 }
 
