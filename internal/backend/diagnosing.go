@@ -24,6 +24,9 @@ func (b Diagnosing) addProblems(err error) error {
 		} else {
 			err = fmt.Errorf("%w; all known peers have stopped answering", err)
 		}
+		if tcpErr := status.DialedCarriers.LastError; tcpErr != nil && !status.UsesCarriers {
+			err = fmt.Errorf("%w over UDP or TCP (%s); %s", err, tcpErr.Error(), node.ConnectionAdvice)
+		}
 	}
 	for _, problem := range b.ListProblems() {
 		err = fmt.Errorf("%w; %s", err, problem.Message)

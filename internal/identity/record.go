@@ -41,8 +41,6 @@ type Record struct {
 	HasTakedowns bool `cbor:"16,keyasint,omitempty"`
 	// Carriers are those that the node accepts at its addresses.
 	Carriers Carriers `cbor:"17,keyasint,omitempty"`
-	// UsesCarriers means that the node sends only over carriers that it dials.
-	UsesCarriers bool `cbor:"18,keyasint,omitempty"`
 }
 
 // HasAddress reports whether address, which is valid, is one of the node's.

@@ -110,9 +110,12 @@ func (f *Finder) AddNewPeers(search *Search) []wire.Contact {
 	return slices.DeleteFunc(peers, func(peer wire.Contact) bool { return !search.IsReady(peer, time.Now()) })
 }
 
-// IsRecentlyUnresponsive reports whether contact has just failed to answer at the same address. A
-// timeout during an outage of this node's own link does not count.
+// IsRecentlyUnresponsive reports whether contact has just failed to answer at the same address, or has no
+// carrier. A timeout during an outage of this node's own link does not count.
 func (f *Finder) IsRecentlyUnresponsive(contact wire.Contact, now time.Time) bool {
+	if f.endpoint.LacksCarrier(contact) {
+		return true
+	}
 	known, _ := f.endpoint.Table.Find(contact.ID)
 	isRecent := !known.IsLive() && known.Address == contact.Address && now.Sub(known.UnresponsiveAt) < unresponsiveTTL
 	return isRecent && known.UnresponsiveAt.After(f.endpoint.Table.GetOutageEnd())
@@ -386,7 +389,7 @@ func (f *Finder) askNext(ctx context.Context, search *Search, now time.Time, del
 
 func (f *Finder) ask(ctx context.Context, search *Search, contact wire.Contact, now time.Time, deliver func(findNodeResult)) {
 	hedgeDelay := GetHedgeDelay(f.endpoint.Table.EstimateRoundTrip(contact.ID)) + f.endpoint.GetTimeoutMargin()
-	search.MarkAsked(contact, now.Add(f.endpoint.Transport.GetLoad().DialDelay), hedgeDelay)
+	search.MarkAsked(contact, now.Add(f.endpoint.Transport.GetLoad().DialDelay+f.endpoint.EstimateSetupTime(contact)), hedgeDelay)
 	request := &wire.FindNode{Target: search.target, After: search.after, Providers: search.isSeekingProviders}
 	f.endpoint.StartCall(contact, request, func(response transport.Response, err error) {
 		rpc.CountReply(ctx, response)

@@ -75,7 +75,7 @@ func (s *Service) determineReachability(ctx context.Context, helper wire.Contact
 	isTranslated := !s.isLocalAddress(s.observed)
 	s.limitDials(isTranslated)
 	s.configureLANBroadcast()
-	if isTranslated && s.PortMapping && !s.Advertise.IsValid() && s.mapper == nil && s.isStorageNode() {
+	if isTranslated && s.PortMapping && !s.Advertise.IsValid() && s.mapper == nil && s.isStorageNode() && !s.Endpoint.UsesCarriers() {
 		s.mapper = portmap.Start(portmap.Config{
 			Listen: s.Conn.LocalAddress(), Observed: s.observed.Addr(), Bootstrap: s.Network.Bootstrap, Random: s.Random, Logger: s.Logger,
 			OnChange: func(external netip.AddrPort) {
@@ -168,6 +168,8 @@ func (s *Service) testAddresses(ctx context.Context, helper wire.Contact, observ
 	test.OnUnsolicitedPing = func() { s.unfilteredAddress = candidate.address }
 	var verdict nat.Verdict
 	switch {
+	case s.Endpoint.UsesCarriers():
+		verdict = nat.Unreachable
 	case candidate.address.Addr().IsLoopback() && helper.Address.Addr().IsLoopback():
 		verdict = nat.Reachable
 	case candidate.isTranslated && !s.isStorageNode():

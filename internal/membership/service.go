@@ -122,6 +122,9 @@ func (s *Service) isStorageNode() bool {
 	return record.Weight > 0
 }
 
+// NotifyPathChange makes the node test its address again, after it has moved to or from carriers.
+func (s *Service) NotifyPathChange() { s.requestRejoin() }
+
 // requestRejoin makes the node introduce itself to its neighbors again.
 func (s *Service) requestRejoin() { rpc.Signal(s.rejoin) }
 

@@ -20,7 +20,7 @@ const (
 // mapping at the same time, which succeeds if both NATs keep one port for all destinations. It
 // returns target unchanged on failure, and unless all three nodes run version 2 or later.
 func Connect(ctx context.Context, endpoint *rpc.Endpoint, target wire.Contact) wire.Contact {
-	if target.Via == nil || endpoint.Version < 2 || target.Version < 2 || target.Via.Version < 2 {
+	if target.Via == nil || endpoint.UsesCarriers() || endpoint.Version < 2 || target.Version < 2 || target.Via.Version < 2 {
 		return target
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)

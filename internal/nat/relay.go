@@ -131,12 +131,15 @@ func (r *Relay) findFallback(id identity.NodeID) attachment {
 }
 
 // findTarget returns the next hop of a relayed request: an attached node, or one of the table that has
-// no address family in common with the caller.
+// no address family in common with the caller, or may have no carrier in common.
 func (r *Relay) findTarget(request *rpc.Request, id identity.NodeID) (wire.Contact, bool) {
 	if target, _, isAttached := r.findAttached(id); isAttached {
 		return target, true
 	}
 	known, isKnown := r.endpoint.Table.Find(id)
+	if isKnown && known.IsLive() && request.Session.IsCarried {
+		return known.Contact, true
+	}
 	return known.Contact, isKnown && !request.GetFamilies().Contains(known.Address.Addr())
 }
 

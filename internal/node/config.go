@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/carrierpool"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -29,6 +30,8 @@ type Config struct {
 	Network *identity.Network
 	// Conn belongs to the node, which closes it, also if Start fails.
 	Conn udp.Conn
+	// Fallback, if set, takes the place of Conn while UDP is blocked. It belongs to the node too.
+	Fallback *carrierpool.Pool
 	// DataDirectory makes the node a storage node. Without one it is a client.
 	DataDirectory string
 	// PeerDirectory is where a client remembers the peers that it has used. Networks and processes may share it.
@@ -90,6 +93,8 @@ type Controls struct {
 	// DisableRebuild leaves lost chunks to readers and to `check --repair`. It gains nothing, so only their
 	// tests set it (journal/rebuild.md).
 	DisableRebuild bool
+	// EmulatedCarriers are advertised untested, for a Conn that emulates them in virtual time.
+	EmulatedCarriers identity.Carriers
 }
 
 func (c *Config) applyDefaults() error {

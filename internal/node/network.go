@@ -22,7 +22,7 @@ type networkServices struct {
 
 func (n *Node) openEndpoint(key identity.KeyPair) (err error) {
 	config := &n.config
-	record := identity.Record{Capabilities: uint64(wire.GetTypes(config.Version))}
+	record := identity.Record{Capabilities: uint64(wire.GetTypes(config.Version)), Carriers: config.Controls.EmulatedCarriers}
 	if config.Controls.Transport.IgnoreCapabilities {
 		// Peers choose message types by the record too, so it must tell them nothing.
 		record.Capabilities = uint64(wire.GetTypes(wire.LatestVersion))
@@ -34,6 +34,7 @@ func (n *Node) openEndpoint(key identity.KeyPair) (err error) {
 	table := routing.NewTable(self.ID, config.getBucketWidth())
 	table.SetRandom(config.newRandom("routing"))
 	n.endpoint, err = rpc.NewEndpoint(self, table, config.Version, transport.Config{
+		Carriers: config.Fallback, OnTimeout: n.createFallbackMonitor(),
 		Conn: config.Conn, UploadRate: config.UploadRate, DownloadRate: config.DownloadRate, IsDedicated: config.AlwaysOn,
 		Random: config.newRandom("transport"), Observer: config.Observer, Controls: config.Controls.Transport, Logger: config.Logger,
 	})
@@ -62,7 +63,7 @@ func (n *Node) listNetworkProblems() (problems []Problem) {
 		problems = append(problems, Problem{Code: code, Message: fmt.Sprintf(format, arguments...)})
 	}
 	state := n.membership.GetAddressState()
-	if state.Lost.IsValid() {
+	if state.Lost.IsValid() && !n.endpoint.UsesCarriers() {
 		addProblem("address_unreachable", "peers cannot reach this node at %v, so it uses relays; check the firewall and the router's UDP port forward", state.Lost)
 	}
 	if mtu := n.membership.GetInterfaceMTU(); mtu > 0 && mtu < udp.MinUnfragmentedMTU {

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/carrierpool"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -23,6 +24,9 @@ type Status struct {
 	Version         int
 	Reachability    membership.Reachability
 	RelayCount      int
+	// UsesCarriers means that the node sends on carriers instead of UDP. DialedCarriers also counts the attempts to.
+	UsesCarriers   bool
+	DialedCarriers carrierpool.Stats
 	// Joined means that the node is in contact with the network, or is the first node of it.
 	Joined bool
 	// CaughtUp means that the node has all provider records that it should have. Clients and
@@ -70,6 +74,7 @@ func (n *Node) GetStatus() Status {
 		Joined: n.membership.IsJoined(), PeerCount: n.endpoint.Table.CountLive(), OutdatedPeerCount: n.endpoint.Table.CountOutdated(),
 		ServedBytes: n.server.GetServedBytes(), Load: n.endpoint.Transport.GetLoad(), Transport: n.endpoint.Transport.GetStats(),
 	}
+	status.UsesCarriers, status.DialedCarriers = n.endpoint.UsesCarriers(), n.getDialedCarriers()
 	status.RequestCount, status.RejectionCount = n.endpoint.GetCounts()
 	_, status.CacheBytes = n.cache.GetUsage()
 	status.CacheRecordCount = n.server.CacheRecords.Count()

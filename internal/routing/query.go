@@ -71,7 +71,7 @@ func (t *Table) FindClosest(query Query) []wire.Contact {
 	contacts := make([]wire.Contact, 0, min(query.Count, len(t.entries)))
 	walkByDistance(t.entries, &query.Target, 0, func(e *entry) bool {
 		isSkipped := query.After != nil && CompareDistance(query.Target, e.id, *query.After) <= 0
-		if !isSkipped && (query.IncludeUnresponsive || e.isLive()) {
+		if !isSkipped && (query.IncludeUnresponsive || e.isLive()) && t.isDialable(e.carriers) {
 			contacts = append(contacts, e.getContact())
 		}
 		return len(contacts) < query.Count
@@ -118,7 +118,7 @@ func (t *Table) Sample(count int, accept func(Peer) bool) []Peer {
 // SampleContacts is Sample for callers that only dial.
 func (t *Table) SampleContacts(count int, accept func(Peer) bool) []wire.Contact {
 	var contacts []wire.Contact
-	for _, peer := range t.Sample(count, accept) {
+	for _, peer := range t.Sample(count, func(peer Peer) bool { return t.isDialable(peer.Carriers) && accept(peer) }) {
 		contacts = append(contacts, peer.Contact)
 	}
 	return contacts

@@ -47,6 +47,7 @@ type Table struct {
 	typicalRoundTrip time.Duration
 	lastSeenAt       instant // Last direct contact with any node.
 	isSynced         bool
+	isDialable       func(identity.Carriers) bool
 	random           *rand.Rand
 	// timeoutCount is the number of live nodes that have timed out since lastSeenAt.
 	timeoutCount  int
@@ -59,7 +60,16 @@ func NewTable(self identity.NodeID, bucketWidth int) *Table {
 	return &Table{
 		self: self, bucketWidth: bucketWidth, epoch: time.Now().Add(-time.Hour),
 		typicalRoundTrip: defaultRoundTrip, random: rand.New(rand.NewChaCha8(self)),
+		isDialable: func(identity.Carriers) bool { return true },
 	}
+}
+
+// SetDialFilter makes FindClosest and SampleContacts pass over the nodes whose carriers isDialable refuses. It runs
+// with the table locked.
+func (t *Table) SetDialFilter(isDialable func(identity.Carriers) bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.isDialable = isDialable
 }
 
 // SetRandom replaces the generator behind samples, which by default depends only on the node's ID.

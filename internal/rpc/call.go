@@ -73,7 +73,7 @@ func (e *Endpoint) Start(target wire.Contact, call transport.Call) *transport.Ex
 	var peer transport.Peer
 	// A key that is not a curve point leaves peer empty, which fails the call with ErrNoSession.
 	if exchangeKey, err := e.deriveExchangeKey(nextHop.Key); err == nil {
-		peer = transport.Peer{Key: exchangeKey, Address: nextHop.Address}
+		peer = transport.Peer{Key: exchangeKey, Address: nextHop.Address, Carriers: e.GetCarrierTarget(nextHop).Carriers}
 		// Initiations to absent nodes would otherwise be most of an idle node's traffic. Reads keep every retry.
 		peer.IsPresumedDown = call.Message.Type != wire.TypeGet && call.Message.Type != wire.TypeRelay && e.Table.IsUnresponsiveAt(nextHop.ID, nextHop.Address)
 	}
@@ -173,16 +173,16 @@ func Decode(response transport.Response, err error, reply wire.Message) error {
 	}
 	switch reply := reply.(type) {
 	case *wire.Reject:
-		ImportContacts(reply.Alternatives, response.Session)
-		ImportContacts(reply.Closer, response.Session)
+		importRoutes(reply.Alternatives, response.Session)
+		importRoutes(reply.Closer, response.Session)
 	case *wire.Peers:
-		ImportContacts(reply.Contacts, response.Session)
+		importRoutes(reply.Contacts, response.Session)
 		ImportContacts(reply.Distant, response.Session)
-		ImportContacts(reply.Predicted, response.Session)
+		importRoutes(reply.Predicted, response.Session)
 	case *wire.Data:
-		ImportContacts(reply.Providers, response.Session)
+		importRoutes(reply.Providers, response.Session)
 		for _, hint := range reply.HolderHints {
-			ImportContacts(hint.Holders, response.Session)
+			importRoutes(hint.Holders, response.Session)
 		}
 	case *wire.Accept:
 		ImportContacts(reply.Contacts, response.Session)

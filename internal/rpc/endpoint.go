@@ -68,11 +68,12 @@ func NewEndpoint(self *Self, table *routing.Table, version int, config transport
 		_, signed := self.GetRecord()
 		return signed
 	}
-	config.Authenticate = authenticate
+	config.Authenticate = e.authenticate
 	config.Handler = e.dispatch
 	e.Throttle = newThrottle(func() bool { return e.Transport.GetTimeoutMargin() > 0 })
 	var err error
 	e.Transport, err = transport.NewEndpoint(config)
+	table.SetDialFilter(e.isDialable)
 	return e, err
 }
 
@@ -118,7 +119,10 @@ type peerIdentity struct {
 }
 
 // sessionValue is transport.Session.Value. PING and PONG replace the identity.
-type sessionValue = atomic.Pointer[peerIdentity]
+type sessionValue struct {
+	atomic.Pointer[peerIdentity]
+	endpoint *Endpoint
+}
 
 func getIdentity(session transport.Session) *peerIdentity {
 	return session.Value.(*sessionValue).Load()
@@ -134,7 +138,7 @@ func decodeIdentity(signed identity.SignedRecord) (*peerIdentity, error) {
 
 // authenticate binds a handshake's static key to the record in its hello. The handshake proves
 // who sent the record, so its signature is checked only by those who get it second hand.
-func authenticate(exchangeKey [32]byte, hello []byte) (any, error) {
+func (e *Endpoint) authenticate(exchangeKey [32]byte, hello []byte) (any, error) {
 	peer, err := decodeIdentity(hello)
 	if err != nil {
 		return nil, err
@@ -146,7 +150,7 @@ func authenticate(exchangeKey [32]byte, hello []byte) (any, error) {
 	if derivedKey != exchangeKey {
 		return nil, fmt.Errorf("record of %s does not match the handshake's key", peer.record.Key)
 	}
-	value := new(sessionValue)
+	value := &sessionValue{endpoint: e}
 	value.Store(peer)
 	return value, nil
 }

@@ -183,9 +183,13 @@ func (e *Endpoint) sendReset(id sessionID, address netip.AddrPort) {
 func (e *Endpoint) receiveReset(datagram []byte) {
 	if len(datagram) != 1+len(resetToken{}) {
 		e.stats.Drops.Malformed++
-	} else if s := e.sessionsByToken[resetToken(datagram[1:])]; s != nil {
+		return
+	}
+	e.stats.Confirmations++
+	if s := e.sessionsByToken[resetToken(datagram[1:])]; s != nil {
 		s.close(ErrReset)
 	} else {
+		e.stats.ProbeReplies++
 		e.stats.Drops.UnknownSession++
 	}
 }

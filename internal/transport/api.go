@@ -14,6 +14,8 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/carrierpool"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/udp"
 )
 
@@ -81,12 +83,19 @@ type Peer struct {
 	Address netip.AddrPort
 	// IsPresumedDown makes a dial repeat its initiation once, not up to 7 times, until another call joins it.
 	IsPresumedDown bool
+	// Carriers are those that the peer accepts at Address.
+	Carriers identity.Carriers
 }
 
 // Config configures an Endpoint. Conn, PrivateKey and Types are required.
 type Config struct {
 	// Conn is owned, and closed, by the endpoint.
 	Conn udp.Conn
+	// Carriers, if set, takes the place of Conn after SetUsesCarriers. The endpoint closes it. It is implied, and always
+	// in use, if Conn is a pool.
+	Carriers *carrierpool.Pool
+	// OnTimeout, if set, receives each peer that is slow to answer over UDP. It runs under the endpoint's mutex.
+	OnTimeout func(carrierpool.Target)
 	// Prologue is bound into every handshake: endpoints with different prologues cannot connect.
 	Prologue []byte
 	// PrivateKey is the static X25519 key.
@@ -249,7 +258,10 @@ type Stats struct {
 	Handshakes, BusyRejections int64
 	// SentInitiations includes retransmissions.
 	SentInitiations int64
-	Drops           Drops
+	// Confirmations counts the packets that show that one of this endpoint's has arrived. ProbeReplies is the
+	// part of them that answers ProbeUDP, or concerns a session that has ended.
+	Confirmations, ProbeReplies int64
+	Drops                       Drops
 	// Sessions is the current number of sessions.
 	Sessions int
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -40,8 +41,9 @@ func newUnauthenticatedError(busy *BusyError) error {
 // dialState is the initiator's side of an unfinished handshake.
 type dialState struct {
 	addresses []netip.AddrPort
-	queuedAt  instant
-	handshake *noise.HandshakeState
+	// startedAt is the first initiation on the present path.
+	queuedAt, startedAt instant
+	handshake           *noise.HandshakeState
 	// initiation is the Noise message, which every attempt repeats. It is nil while the dial is queued.
 	initiation       []byte
 	attemptTimes     []instant
@@ -49,6 +51,8 @@ type dialState struct {
 	deadline         instant
 	hasRetriedOnData bool
 	isPresumedDown   bool
+	// isStarted is set once the dial has left the queue, and isAwaitingCarrier while resumeDial is its next step.
+	isStarted, isAwaitingCarrier bool
 	// hasTimedOut is set by the first timeout, and isLinkUp if packets had arrived since the first initiation.
 	hasTimedOut, isLinkUp bool
 	// forwardedAddress is the one of addresses for which the initiation has been broadcast, if any.
@@ -142,6 +146,9 @@ func (e *Endpoint) getSessionForCall(peer Peer) (*session, error) {
 		address = netip.AddrPort{} // Only its session reaches a peer on a carrier.
 	}
 	s := e.sessionsByKey[peer.Key]
+	if s != nil {
+		s.carriers = cmp.Or(peer.Carriers, s.carriers)
+	}
 	switch {
 	case s == nil:
 	case s.dial != nil:
@@ -157,7 +164,8 @@ func (e *Endpoint) getSessionForCall(peer Peer) (*session, error) {
 	case s.accept != nil && address.IsValid() && address != s.address:
 		// The session may come from a replayed initiation, so the caller's address wins.
 	case !s.isExpiring():
-		return s, nil
+		_, err := s.openCarriers(s.address)
+		return s, err
 	case !address.IsValid() && udp.IsCarrierAddress(s.address):
 		address = s.address
 	case !address.IsValid():
@@ -171,6 +179,7 @@ func (e *Endpoint) getSessionForCall(peer Peer) (*session, error) {
 		return nil, newUnauthenticatedError(&BusyError{RetryAfter: busyRetryAfter})
 	}
 	s = e.addSession(id, peer.Key, address)
+	s.carriers = peer.Carriers
 	s.dial = &dialState{addresses: []netip.AddrPort{address}, queuedAt: e.now, timeout: e.dialer.getFirstTimeout(), deadline: never}
 	if peer.IsPresumedDown {
 		s.dial.isPresumedDown = true
@@ -183,13 +192,19 @@ func (e *Endpoint) getSessionForCall(peer Peer) (*session, error) {
 
 func (s *session) addDialAddress(address netip.AddrPort) {
 	d := s.dial
-	if !address.IsValid() || len(d.addresses) == maxDialAddresses || slices.Contains(d.addresses, address) {
+	if !address.IsValid() || len(d.addresses) == maxDialAddresses || d.hasAddress(address) {
 		return
 	}
 	d.addresses = append(d.addresses, address)
-	if d.initiation != nil {
+	if d.isStarted && s.endpoint.usesCarriers.Load() {
+		s.scheduleResumption()
+	} else if d.initiation != nil {
 		s.sendInitiation()
 	}
+}
+
+func (d *dialState) hasAddress(address netip.AddrPort) bool {
+	return slices.Contains(d.addresses, address)
 }
 
 func (e *Endpoint) startDials() {
@@ -206,9 +221,8 @@ func (e *Endpoint) startDials() {
 		d.backoff.suspendDials(e.now, e.config.Random)
 		d.mappings.recordDial(s.address, e.now)
 		d.uplink.charge(e.now, getDuration(baseDatagramSize, e.uplink.getDialRate())+e.lateness.getLateness(e.now)/latenessPerDial)
-		if err := s.startDial(); err != nil {
-			s.close(fmt.Errorf("dial %v: %w", s.address, err))
-		}
+		s.dial.isStarted = true
+		s.resumeDial()
 		e.flushOutput()
 	}
 }
@@ -244,7 +258,7 @@ func (s *session) startDial() (err error) {
 		}
 	})
 	if err == nil && !s.isClosed {
-		d.initiation = initiation
+		d.initiation, d.startedAt = initiation, e.now
 		s.sendInitiation()
 	}
 	return err
@@ -274,18 +288,27 @@ func (s *session) getDialLimit() time.Duration {
 
 func (s *session) resetDialTimer() {
 	e, d := s.endpoint, s.dial
-	d.deadline = min(e.now+d.timeout+e.getTimeoutMargin(), d.attemptTimes[0]+s.getDialLimit())
+	if !d.isAwaitingCarrier {
+		d.deadline = min(e.now+d.timeout+e.getTimeoutMargin(), d.startedAt+s.getDialLimit())
+	}
 	s.touch()
 }
 
 func (s *session) handleDialTimer() {
 	e, d := s.endpoint, s.dial
+	if d.isAwaitingCarrier {
+		s.resumeDial()
+		return
+	}
+	if !d.isPresumedDown {
+		s.reportTimeout()
+	}
 	limit := s.getDialLimit()
 	if !d.hasTimedOut {
 		d.hasTimedOut = true
-		d.isLinkUp = e.stats.ReceivedAt > d.attemptTimes[0]
+		d.isLinkUp = e.stats.ReceivedAt > d.startedAt
 	}
-	if len(s.calls) == 0 || e.now >= d.attemptTimes[0]+limit {
+	if len(s.calls) == 0 || e.now >= d.startedAt+limit {
 		e.recordFirstInitiationLoss(d)
 		e.dialer.recordExpiry(e.now, s)
 		s.close(ErrUnresponsive)
@@ -293,9 +316,9 @@ func (s *session) handleDialTimer() {
 	}
 	d.timeout = max(min(d.timeout*5/4, maxDialTimeout), d.timeout)
 	// One lost packet must not fail a dial, whatever the budget.
-	isOverdue := len(d.attemptTimes) == 1 && e.now-d.attemptTimes[0] >= presumedDownDialTimeout
+	isOverdue := len(d.attemptTimes) == 1 && e.now-d.startedAt >= presumedDownDialTimeout
 	isOverdue = isOverdue || limit > ackTimeout && e.now-d.attemptTimes[len(d.attemptTimes)-1] >= slowRetryInterval
-	if isOverdue || e.dialer.backoff.tryRetry(e.now, d.attemptTimes[0]) {
+	if isOverdue || e.dialer.backoff.tryRetry(e.now, d.startedAt) {
 		s.sendInitiation()
 	} else {
 		s.resetDialTimer()
@@ -325,6 +348,7 @@ func (e *Endpoint) receiveBusy(datagram []byte) {
 		e.stats.Drops.UnknownSession++
 		return
 	}
+	e.stats.Confirmations++
 	e.dialer.backoff.recordBusy(e.now, s.dial.queuedAt, e.config.Random)
 	s.close(newUnauthenticatedError(newBusyError(int(binary.BigEndian.Uint16(rest[echoSize:])))))
 }
@@ -373,11 +397,12 @@ func (s *session) finishDial(message []byte, source netip.AddrPort, attempt byte
 		s.close(fmt.Errorf("authenticate %v: %w", source, err))
 		return
 	}
-	if slices.Contains(d.addresses, source) {
+	if d.hasAddress(source) {
 		s.address = source
 	} else if d.forwardedAddress.IsValid() && source.Addr().IsPrivate() {
 		s.address, s.forwardedAddress = source, d.forwardedAddress
 	}
+	e.stats.Confirmations++
 	e.dialer.recordHandshake(e.now, rtt)
 	if attempt == 0 {
 		e.dialer.mappings.recordDialOutcome(false, e.now)

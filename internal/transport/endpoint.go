@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/flynn/noise"
@@ -35,6 +36,9 @@ type Endpoint struct {
 	workerCount int
 	receivers   receivers
 	outputQueue *outputQueue
+	// writer is Config.Conn, or Config.Carriers while usesCarriers is set.
+	writer       udp.Conn
+	usesCarriers atomic.Bool
 
 	// passMutex serializes passes, and with them callbacks. It is taken before mutex.
 	passMutex sync.Mutex
@@ -117,9 +121,11 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 	}
 	e.DownloadCap.SetRate(config.DownloadRate)
 	e.alarm, _ = config.Conn.(udp.AlarmConn)
+	e.writer = e.attachCarriers()
 	if e.workerCount > 1 {
-		e.outputQueue = newOutputQueue(config.Conn)
+		e.outputQueue = newOutputQueue(e.writer)
 	}
+	e.goroutines.Go(e.runCarrierReader)
 	e.goroutines.Go(e.runReader)
 	e.goroutines.Go(e.runTimer)
 	return e, nil
@@ -138,7 +144,7 @@ func (e *Endpoint) Close() error {
 	e.outputQueue.waitUntilEmpty()
 	var err error
 	if !wasClosed {
-		err = e.config.Conn.Close()
+		err = e.writer.Close()
 	}
 	e.goroutines.Wait()
 	return err

@@ -116,7 +116,7 @@ func (e *Endpoint) takeOutput() *output {
 	e.uplink.meter.addBytes(e.now, o.byteCount)
 	if e.outputQueue == nil {
 		o.sealDatagrams()
-		o.writeAndRelease(e.config.Conn)
+		o.writeAndRelease(e.writer)
 		return nil
 	}
 	e.outputQueue.add(o)

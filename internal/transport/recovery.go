@@ -147,6 +147,7 @@ func (s *session) receiveAck(ack *ackFrame, receivedAt instant) error {
 	wasUnresponsive := r.probeCount >= unresponsiveProbeCount
 	if newest := acked.last; newest != nil {
 		r.progressAt, r.probeCount = e.now, 0
+		e.stats.Confirmations++
 		if newest.getLastNumber() == largest {
 			r.rtt.addSample(receivedAt-newest.sentAt, ack.delay)
 			s.recordArrival(acked, ack)
@@ -284,6 +285,9 @@ func (e *Endpoint) isProbePaced() bool {
 func (s *session) sendProbes() {
 	r := &s.recovery
 	r.probeCount++
+	if r.probeCount >= unresponsiveProbeCount {
+		s.reportTimeout()
+	}
 	if s.endpoint.isProbePaced() {
 		r.isProbeQueued = true
 		s.needsPing = true

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/udp"
 )
 
@@ -50,6 +51,8 @@ type session struct {
 	peerDecodesRepair bool
 	// forwardedAddress is the public address of a peer that has answered a broadcast from address.
 	forwardedAddress netip.AddrPort
+	// carriers is the Peer.Carriers of the latest call that had any.
+	carriers identity.Carriers
 	// dial is set until the handshake response arrives, and accept until the address is validated.
 	dial      *dialState
 	accept    *acceptState
@@ -282,6 +285,9 @@ func (s *session) close(cause error) {
 	}
 	if s.accept != nil {
 		delete(e.sessionsByInitiation, s.accept.initiation)
+	}
+	if pool := e.GetActivePool(); pool != nil && errors.Is(cause, ErrUnresponsive) {
+		pool.ReportUnresponsive(s.address)
 	}
 	s.leaveIdleList()
 	e.timers.setDeadline(s, never)

@@ -9,13 +9,14 @@ import (
 
 	"lukechampine.com/blake3"
 
+	"github.com/lumen-archive/lumen/internal/carrierpool"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
-// A node of another address family is called through a relay. Both directions are signed, so a relay can delay,
+// A node of another address family, or without a carrier, is called through a relay. Both directions are signed, so a relay can delay,
 // repeat or drop a call, as the network can, but can neither answer it nor lend its own rights to the caller.
 
 // maxRelayedAnswersSize holds the answers to a batch that is no page, and lets a relay carry a caller's whole round.
@@ -28,7 +29,7 @@ type outgoingCall struct {
 	isPage bool
 }
 
-var errNoRelay = errors.New("no node with both address families relays to the voter")
+var errNoRelay = errors.New("no reachable node relays to the voter")
 
 // getRelayedCallValue returns what the caller signs. header.Signature is not part of it.
 func getRelayedCallValue(header wire.RelayedVoterCall, target identity.PublicKey, body []byte) []byte {
@@ -52,11 +53,16 @@ func (s *Service) lacksFamilyOf(target peer) bool {
 func (s *Service) exchangeCall(ctx context.Context, target peer, call outgoingCall) (reply []byte, err error) {
 	contact := s.resolvePeer(target)
 	if _, isKnown := s.findPeer(target.Key); isKnown || !s.lacksFamilyOf(target) {
-		return s.callRoute(ctx, contact, call)
+		if reply, err = s.callRoute(ctx, contact, call); !errors.Is(err, carrierpool.ErrNoCarrier) {
+			return reply, err
+		}
 	}
 	err = errNoRelay
 	isThorough := !s.router.IsRecentlyUnreachable(contact.ID)
 	_, isReached := s.router.TryRoutes(ctx, wire.Contact{Key: contact.Key, ID: contact.ID}, isThorough, func(route wire.Contact) bool {
+		if s.config.Endpoint.LacksCarrier(route) {
+			return false
+		}
 		reply, err = s.callRoute(ctx, route, call)
 		_, isBusy := rpc.GetRetryAfter(err)
 		return err == nil || isBusy || rpc.IsRejected(err, wire.ReasonUnauthorized)
