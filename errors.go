@@ -30,7 +30,11 @@ var (
 	ErrExternalLink = source.ErrExternalLink
 	// ErrUnsupportedEntry means that the output's file system cannot hold an entry's name, type or size.
 	ErrUnsupportedEntry = output.ErrUnsupportedEntry
-	// ErrIncomplete means that an output lacks the entries that were passed to [GetOptions.OnSkip].
+	// ErrConflict means that [Client.Sync] has left a mount point, or a local entry of another type, unchanged.
+	ErrConflict = output.ErrConflict
+	// ErrInvalidPattern means that an element of [SyncOptions.Include] is malformed.
+	ErrInvalidPattern = output.ErrInvalidPattern
+	// ErrIncomplete means that an output lacks the entries that were passed to [GetOptions.OnSkip] or [SyncOptions.OnSkip].
 	ErrIncomplete = output.ErrIncomplete
 	// ErrPathNotFound means that a directory tree has no such path. It wraps [io/fs.ErrNotExist].
 	ErrPathNotFound = files.ErrPathNotFound

@@ -49,6 +49,39 @@ func (c *Client) GetPath(ctx context.Context, cid CID, outputPath string, option
 	return output.GetPath(ctx, c.backend, cid, outputPath, c.convertGetOptions(options))
 }
 
+// SyncOptions configures [Client.Sync].
+type SyncOptions struct {
+	// Path selects a directory below the CID.
+	Path string
+	// Include, unless it is empty, limits writes and deletions to the entries that match one of its globs, and those
+	// below them. A glob with a slash before its end matches a path from the top, and any other a name at any depth.
+	Include []string
+	// Delete removes the local entries that the tree lacks, once all of it has been listed and no file was unavailable.
+	Delete bool
+	// KeepGoing leaves out unavailable files instead of failing.
+	KeepGoing bool
+	// IndexDirectory, if set, is where verified files are remembered. Without it, each call reads every file.
+	IndexDirectory string
+	// OnSkip, if set, receives each entry that is left out: it is taken down, conflicts with a local entry, is unsupported
+	// by the file system, or is unavailable. The error then wraps [ErrIncomplete]. Calls do not overlap.
+	OnSkip func(path string, cause error)
+	// OnProgress, if set, receives the bytes that have been written or compared. totalBytes can grow. Calls do not overlap.
+	OnProgress func(doneBytes, totalBytes int64)
+}
+
+// SyncResult has the WrittenCount, WrittenSize, UnchangedCount and DeletedCount of a sync, and its IndexError.
+type SyncResult = output.SyncResult
+
+// Sync updates directoryPath in place to the tree at cid, and fetches and writes only the files that differ. Each is
+// replaced atomically, so an interruption or a power loss leaves it old or new, and the same call resumes. The result
+// is also valid after an error.
+func (c *Client) Sync(ctx context.Context, cid CID, directoryPath string, options SyncOptions) (SyncResult, error) {
+	return output.Sync(ctx, c.backend, cid, directoryPath, output.SyncOptions{
+		GetOptions: c.convertGetOptions(GetOptions{Path: options.Path, OnSkip: options.OnSkip, OnProgress: options.OnProgress}),
+		Include:    options.Include, Delete: options.Delete, KeepGoing: options.KeepGoing, IndexDirectory: options.IndexDirectory,
+	})
+}
+
 // Entry describes a file, a directory or a symbolic link.
 type Entry struct {
 	// Path is slash-separated and relative to the CID, whose own Path is empty. It need not be UTF-8.

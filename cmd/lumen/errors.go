@@ -31,6 +31,7 @@ var errorClasses = []struct {
 	{errInterrupted, "interrupted", interruptedExitCode},
 	{errUsage, "usage", 2},
 	{lumen.ErrInvalidName, "usage", 2},
+	{lumen.ErrInvalidPattern, "usage", 2},
 	{lumen.ErrLost, "lost", 7},
 	{lumen.ErrInvalidMetadata, "usage", 2},
 	{lumen.ErrInvalidCursor, "usage", 2},
@@ -45,6 +46,7 @@ var errorClasses = []struct {
 	{lumen.ErrLikelySecret, "likely_secret", 1},
 	{lumen.ErrExternalLink, "external_link", 1},
 	{lumen.ErrUnsupportedEntry, "unsupported_entry", 1},
+	{lumen.ErrConflict, "conflict", 1},
 	{lumen.ErrNoNode, "no_node", 1},
 	{errUnderReplicated, "under_replicated", 1},
 }

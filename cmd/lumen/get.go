@@ -44,6 +44,10 @@ type skippedOutput struct {
 	Error      errorReport `json:"error"`
 }
 
+func newSkippedOutput(path string, cause error) skippedOutput {
+	return skippedOutput{Path: path, PathBase64: manifest.EncodeNonUTF8Name(path), Error: classifyError(cause)}
+}
+
 func (cmd *getCommand) Run(ctx context.Context, c *console) error {
 	if cmd.Output == "-" {
 		return (&catCommand{Content: cmd.Content, MaxSize: cmd.MaxSize, fetchFlags: cmd.fetchFlags}).Run(ctx, c)
@@ -64,9 +68,7 @@ func (cmd *getCommand) Run(ctx context.Context, c *console) error {
 	options := lumen.GetOptions{Path: cmd.Content.path, MaxSize: int64(cmd.MaxSize), Overwrite: cmd.Overwrite, OnProgress: progress.update}
 	var skipped []skippedOutput
 	if cmd.KeepGoing {
-		options.OnSkip = func(path string, cause error) {
-			skipped = append(skipped, skippedOutput{Path: path, PathBase64: manifest.EncodeNonUTF8Name(path), Error: classifyError(cause)})
-		}
+		options.OnSkip = func(path string, cause error) { skipped = append(skipped, newSkippedOutput(path, cause)) }
 	}
 	size, err := client.GetPath(ctx, cmd.Content.cid, cmd.Output, options)
 	progress.stop()

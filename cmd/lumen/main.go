@@ -23,6 +23,7 @@ type commandLine struct {
 
 	Put     putCommand     `cmd:"" group:"Files" help:"Store a file or directory, and print its CID."`
 	Get     getCommand     `cmd:"" group:"Files" help:"Download a file or directory."`
+	Sync    syncCommand    `cmd:"" group:"Files" help:"Update a local mirror of a directory."`
 	Cat     catCommand     `cmd:"" group:"Files" help:"Write a file to standard output."`
 	List    listCommand    `cmd:"" group:"Files" name:"ls" help:"List a directory."`
 	Gateway gatewayCommand `cmd:"" group:"Files" help:"Serve the network's files over HTTP."`

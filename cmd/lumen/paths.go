@@ -16,14 +16,15 @@ import (
 func getDefaultPaths() kong.Vars {
 	configDirectory := getUserDirectory("XDG_CONFIG_HOME", ".config")
 	return kong.Vars{
-		"default_config":        filepath.Join(configDirectory, "config.toml"),
-		"default_network":       filepath.Join(configDirectory, "network.toml"),
-		"default_publisher_key": filepath.Join(configDirectory, "publisher.key"),
-		"default_data_dir":      filepath.Join(getUserDirectory("XDG_DATA_HOME", ".local/share"), "node"),
-		"default_progress_dir":  filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "checks"),
-		"default_state_dir":     filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "nodes"),
-		"default_peer_dir":      filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "peers"),
-		"default_receipt_dir":   filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "receipts"),
+		"default_config":         filepath.Join(configDirectory, "config.toml"),
+		"default_network":        filepath.Join(configDirectory, "network.toml"),
+		"default_publisher_key":  filepath.Join(configDirectory, "publisher.key"),
+		"default_data_dir":       filepath.Join(getUserDirectory("XDG_DATA_HOME", ".local/share"), "node"),
+		"default_progress_dir":   filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "checks"),
+		"default_sync_index_dir": filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "mirrors"),
+		"default_state_dir":      filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "nodes"),
+		"default_peer_dir":       filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "peers"),
+		"default_receipt_dir":    filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "receipts"),
 	}
 }
 

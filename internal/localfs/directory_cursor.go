@@ -92,13 +92,19 @@ func (c *Cursor) List(path string) (*os.Root, []fs.FileInfo, error) {
 	return directory, entries, err
 }
 
-// ListWithUnreadable is like list, but returns each UnreadableEntry instead of failing.
-func (c *Cursor) ListWithUnreadable(path string) (*os.Root, []fs.FileInfo, error) {
+// ListNames opens the directory at path and returns its sorted names.
+func (c *Cursor) ListNames(path string) (*os.Root, []string, error) {
 	directory, err := c.Open(path)
 	if err != nil {
 		return nil, nil, err
 	}
 	names, err := readSortedNames(directory)
+	return directory, names, err
+}
+
+// ListWithUnreadable is like list, but returns each UnreadableEntry instead of failing.
+func (c *Cursor) ListWithUnreadable(path string) (*os.Root, []fs.FileInfo, error) {
+	directory, names, err := c.ListNames(path)
 	if err != nil {
 		return nil, nil, err
 	}

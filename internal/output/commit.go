@@ -92,7 +92,7 @@ func (p *partialOutput) prepareReplacement(ctx context.Context, outputPath strin
 		if err != nil {
 			return err
 		}
-		if old != nil {
+		if old != nil && !os.SameFile(old.info, info) {
 			err = copyPermissions(file, info, *old)
 		}
 		if err != nil || !needsSync {
@@ -201,21 +201,26 @@ func replaceByRemoval(contentPath, outputPath string, overwrite bool) error {
 	return os.Rename(contentPath, outputPath)
 }
 
+// listMountPoints returns the mounts at and below path, and the absolute path without symbolic links that they begin with.
+func listMountPoints(path string) (resolvedPath string, mounts []*mountinfo.Info, err error) {
+	resolvedPath, err = filepath.Abs(path)
+	if err == nil {
+		resolvedPath, err = filepath.EvalSymlinks(resolvedPath)
+	}
+	if err == nil {
+		mounts, err = mountinfo.GetMounts(mountinfo.PrefixFilter(resolvedPath))
+	}
+	if err != nil {
+		return "", nil, fmt.Errorf("find the mount points in %s: %w", path, err)
+	}
+	return resolvedPath, mounts, nil
+}
+
 // checkNoMountPoint fails if deleting the tree at path would delete files of another mount.
 func checkNoMountPoint(path string) error {
-	resolved, err := filepath.Abs(path)
-	if err == nil {
-		resolved, err = filepath.EvalSymlinks(resolved)
-	}
-	if err != nil {
-		return err
-	}
-	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(resolved))
-	if err != nil {
-		return fmt.Errorf("find the mount points in %s: %w", path, err)
-	}
+	_, mounts, err := listMountPoints(path)
 	if len(mounts) > 0 {
 		return fmt.Errorf("%s is never replaced, because %s is a mount point: unmount it, or name another output", path, mounts[0].Mountpoint)
 	}
-	return nil
+	return err
 }

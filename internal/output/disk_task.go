@@ -1,7 +1,6 @@
 package output
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -16,8 +15,13 @@ import (
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
-// checkpointInterval is the most progress that a killed download loses.
-const checkpointInterval = 500 * time.Millisecond
+const (
+	// checkpointInterval is the most progress that a killed download loses.
+	checkpointInterval = 500 * time.Millisecond
+	// minResumedRangeSize is the smallest part of a chunk that is compared with the block hashes. That takes the
+	// hashes, the blocks at both ends, and a second round trip.
+	minResumedRangeSize = 4 * chunk.BlockSize
+)
 
 // diskTask writes one task's extent to its files. It writes blocks as they arrive, because a
 // download's open chunks finish together, and an interruption would otherwise lose them all.
@@ -34,11 +38,28 @@ func (w *treeWriter) startDiskTask(t *task) error {
 		switch {
 		case t.earlier != nil && t.IsWhole():
 			run = d.copyEarlier
-		case !t.IsWhole(), !w.isResumed && w.old == nil:
+		case !w.hasLocalData(t):
 			run = d.startFetch()
 		}
-		return func() error { return d.skipOrFail(run()) }
+		w.tasks.Add(1)
+		return func() error {
+			defer w.tasks.Done()
+			err := d.skipOrFail(run())
+			if err != nil {
+				w.window.Cancel(err) // Whoever waits for w.tasks finds the error there.
+			}
+			return err
+		}
 	})
+}
+
+// hasLocalData reports whether an earlier download or the old copy can have bytes of t.
+func (w *treeWriter) hasLocalData(t *task) bool {
+	return t.isResumed() || w.old != nil && w.old.hasCandidate(t)
+}
+
+func (t *task) isResumed() bool {
+	return slices.ContainsFunc(t.spans, func(s span) bool { return s.file.isResumed })
 }
 
 // skipOrFail keeps the files whose blocks have all been written before the chunk became unavailable.
@@ -97,7 +118,7 @@ func (d *diskTask) fetchAllowedSpans(blocked files.Blocklist, cause error) error
 func (d *diskTask) copyEarlier() error {
 	d.earlier.ReadWhenDone(d.request.Buffer)
 	if chunk.Sum(d.request.Buffer) != d.Link.CID.Key {
-		return d.startFetch()()
+		return d.resume()
 	}
 	return d.writeRemainder(d.request.Buffer)
 }
@@ -106,31 +127,43 @@ func (d *diskTask) copyEarlier() error {
 // key, so it needs no journal and survives a power loss.
 func (d *diskTask) resume() error {
 	data := d.request.Buffer
-	isOnDisk := d.writer.isResumed && d.writer.readSpans(d.spans, data, 0)
-	if !d.writer.isResumed {
-		clear(data)
-	}
-	isComplete := d.writer.isResumed && chunk.Sum(data) == d.Link.CID.Key
+	clear(data)
+	isResumed := d.isResumed()
+	isOnDisk := isResumed && d.writer.readPartialSpans(d.spans, data, d.Offset)
+	isComplete := isResumed && d.matchesKey(data)
 	// A chunk that occurs twice was read only once.
 	if isComplete && isOnDisk && d.size == int64(len(data)) {
 		d.isWritten = true
-		d.writer.addProgress(d.size)
+		for _, s := range d.spans {
+			d.writer.addWrittenBytes(s.file, int64(s.length))
+		}
 		return nil
 	}
 	if !isComplete && d.writer.old != nil {
 		d.fillFromOldCopy(data)
-		isComplete = chunk.Sum(data) == d.Link.CID.Key
+		isComplete = d.matchesKey(data)
 	}
 	if isComplete {
 		return d.writeRemainder(data)
 	}
 	// Checking blocks costs a round trip for their hashes.
-	d.request.IsResumed = !isZero(data)
+	hasData := !isZero(data)
+	if hasData && !d.IsWhole() && d.Length >= minResumedRangeSize {
+		err := d.writer.resolver.CompleteRange(d.writer.window.Context, &d.ChunkProgress, d.request)
+		writeErr := d.writeVerified(data)
+		d.isWritten = err == nil && writeErr == nil
+		return cmp.Or(writeErr, err)
+	}
+	d.request.IsResumed = hasData && d.IsWhole()
 	err := d.startFetch()()
 	if files.IsUnavailable(err) && d.request.IsResumed && d.writer.options.OnSkip != nil && len(d.spans) > 1 {
 		return cmp.Or(d.writeServedBlocks(), err)
 	}
 	return err
+}
+
+func (d *diskTask) matchesKey(data []byte) bool {
+	return d.IsWhole() && chunk.Sum(data) == d.Link.CID.Key
 }
 
 // writeServedBlocks follows a resumed fetch that has failed. That does not report the blocks that it has
@@ -158,8 +191,6 @@ func (d *diskTask) fillFromOldCopy(data []byte) {
 	}
 }
 
-func isZero(data []byte) bool { return bytes.Count(data, []byte{0}) == len(data) }
-
 func (d *diskTask) startFetch() (finish func() error) {
 	wait := d.writer.startFetch(d.task, d.request)
 	results := make(chan download.Result, 1)
@@ -170,6 +201,10 @@ func (d *diskTask) startFetch() (finish func() error) {
 	return func() error {
 		checkpoints := time.NewTicker(checkpointInterval)
 		defer checkpoints.Stop()
+		// A checkpoint would write a part of a file before all of it can be compared.
+		if slices.ContainsFunc(d.spans, func(s span) bool { return s.file.isComparable }) {
+			checkpoints.Stop()
+		}
 		for {
 			select {
 			case <-checkpoints.C:
@@ -208,6 +243,11 @@ func (d *diskTask) writeVerified(data []byte) error {
 
 // writeRange writes the chunk's bytes from start to end. data begins at the extent's offset.
 func (d *diskTask) writeRange(cursor *localfs.Cursor, data []byte, start, end int) error {
+	var oldCursor *localfs.Cursor
+	if d.writer.old != nil {
+		oldCursor = localfs.NewCursor(d.writer.old.parent)
+		defer oldCursor.Close()
+	}
 	writtenBytes := 0
 	for _, s := range d.spans {
 		from, to := max(start, s.chunkOffset), min(end, s.chunkOffset+s.length)
@@ -218,15 +258,17 @@ func (d *diskTask) writeRange(cursor *localfs.Cursor, data []byte, start, end in
 		if ctx := d.writer.window.Context; writtenBytes >= chunk.MaxSize && ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		err := s.file.writeAt(cursor, data[from-d.Offset:to-d.Offset], s.fileOffset+int64(from-s.chunkOffset))
-		if err != nil {
-			err = d.writer.skipOrFail(err, s.file)
+		part := data[from-d.Offset : to-d.Offset]
+		if s.file.isComparable && int64(len(part)) == s.file.size && d.writer.keepIfEqual(oldCursor, s.file, part) {
+			d.writer.addProgress(s.file.size)
+			continue
 		}
-		if err != nil {
+		if err := s.file.writeAt(cursor, part, s.fileOffset+int64(from-s.chunkOffset)); err == nil {
+			d.writer.addWrittenBytes(s.file, int64(len(part)))
+		} else if err := d.writer.skipOrFail(err, s.file); err != nil {
 			return err
 		}
-		writtenBytes = min(writtenBytes+to-from, chunk.MaxSize)
-		d.writer.addProgress(int64(to - from))
+		writtenBytes = min(writtenBytes+len(part), chunk.MaxSize)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package output
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -10,8 +11,10 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
+	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/localfs"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
@@ -30,6 +33,16 @@ type outputFile struct {
 	// position is below the partial output, and source below the CID.
 	position, source manifest.Position
 	mode             fs.FileMode
+	size             int64
+	// oldPosition is below the parent of the oldCopy. hasOldFile means that a regular file is there, and isComparable
+	// that only its bytes can differ from the entry.
+	oldPosition              manifest.Position
+	hasOldFile, isComparable bool
+	// isResumed means that an earlier download has created the file, so it can have any bytes.
+	isResumed    bool
+	writtenBytes atomic.Int64
+	// change is nil except in Sync.
+	change *changedEntry
 	// exists means that the entry has been created, with exactly this name. It is set before the
 	// file is shared between tasks.
 	exists bool
@@ -105,13 +118,35 @@ func (o *outputFile) allocate(cursor *localfs.Cursor, size int64) error {
 	return o.update(cursor, func(file *os.File) error { return file.Truncate(size) })
 }
 
+// writeAt leaves holes for the pages that are zero.
 func (o *outputFile) writeAt(cursor *localfs.Cursor, data []byte, offset int64) error {
 	o.writeMutex.Lock()
 	defer o.writeMutex.Unlock()
-	return o.update(cursor, func(file *os.File) error {
-		_, err := file.WriteAt(data, offset)
-		return err
+	return o.update(cursor, func(file *os.File) (err error) {
+		for run := range splitPageRuns(data, offset) {
+			part, partOffset := data[run.start:run.end], offset+int64(run.start)
+			if !run.isZero || o.isResumed && !o.hasData(cursor, part, partOffset) {
+				_, err = file.WriteAt(part, partOffset)
+			} else if offset+int64(run.end) == o.size {
+				err = file.Truncate(o.size)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
 	})
+}
+
+// hasData reports whether the file has data at offset.
+func (o *outputFile) hasData(cursor *localfs.Cursor, data []byte, offset int64) bool {
+	buffer := chunkbuffer.Allocate(len(data))
+	defer chunkbuffer.Release(buffer)
+	return o.readAt(cursor, buffer, offset) && bytes.Equal(buffer, data)
+}
+
+func (o *outputFile) getOldFile() *outputFile {
+	return &outputFile{position: o.oldPosition, exists: true}
 }
 
 // readAt fills buffer, with zeros where the file is missing, short or unreadable.

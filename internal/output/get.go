@@ -236,7 +236,7 @@ func (d *downloader) planFile(item files.Item, file *outputFile, start func(*tas
 // request's buffer has exactly their size, and is valid until finish returns.
 func (d *downloader) startTask(t *task, begin func(download.Request) (finish func() error)) error {
 	// spanWeight covers a span and its outputFile. minTaskWeight allows for the first.
-	const spanWeight = 192
+	const spanWeight = 256
 	t.ChunkProgress = files.NewChunkProgress(t.Extent)
 	t.earlier = d.output.Find(t.Link)
 	d.startedBytes += t.size

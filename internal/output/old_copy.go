@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -21,7 +22,8 @@ const maxMovedEntries = 128 << 10
 // do those of a partial output, so updating a copy to a new edition fetches only what has changed.
 type oldCopy struct {
 	parent *os.Root
-	name   string
+	// name is the output's entry in parent. It is empty if parent is the output.
+	name string
 	// Content is expected at its own path. These index the files whose path or size the new tree lacks.
 	movedChunks     map[manifest.Link]span
 	movedSmallFiles map[smallFileKey]*outputFile
@@ -41,8 +43,12 @@ func openOldCopy(outputPath string) *oldCopy {
 	if err != nil {
 		return nil
 	}
+	return newOldCopy(parent, filepath.Base(outputPath))
+}
+
+func newOldCopy(parent *os.Root, name string) *oldCopy {
 	return &oldCopy{
-		parent: parent, name: filepath.Base(outputPath),
+		parent: parent, name: name,
 		movedChunks: make(map[manifest.Link]span), movedSmallFiles: make(map[smallFileKey]*outputFile),
 	}
 }
@@ -57,7 +63,7 @@ func replaceTop(position manifest.Position, name string) manifest.Position {
 }
 
 // indexOldCopy ignores errors: what it misses is fetched, and the download meets those of manifests again.
-func (w *treeWriter) indexOldCopy() {
+func (w *replacementWriter) indexOldCopy() {
 	ctx := w.window.Context
 	var mutex sync.Mutex
 	_ = walkDisk(ctx, w.old.parent, w.old.name, func(parent *os.Root, position manifest.Position, info fs.FileInfo) error {
@@ -68,17 +74,22 @@ func (w *treeWriter) indexOldCopy() {
 		if err != nil || item.Content.Size == info.Size() {
 			return err
 		}
-		file := &outputFile{position: position, exists: true}
 		mutex.Lock()
 		defer mutex.Unlock()
-		switch {
-		case info.Size() > manifest.MaxPackedSize:
-			w.old.indexChunks(ctx, parent, file)
-		case len(w.old.movedSmallFiles) < maxMovedEntries:
-			w.old.movedSmallFiles[smallFileKey{name: position.Name, size: int(info.Size())}] = file
-		}
+		w.old.indexMovedFile(ctx, parent, position, info.Size())
 		return nil
 	}, nil)
+}
+
+// indexMovedFile adds the regular file at position, which is in parent. No task may be running.
+func (o *oldCopy) indexMovedFile(ctx context.Context, parent *os.Root, position manifest.Position, size int64) {
+	file := &outputFile{position: position, exists: true}
+	switch {
+	case size > manifest.MaxPackedSize:
+		o.indexChunks(ctx, parent, file)
+	case len(o.movedSmallFiles) < maxMovedEntries:
+		o.movedSmallFiles[smallFileKey{name: position.Name, size: int(size)}] = file
+	}
 }
 
 func (o *oldCopy) indexChunks(ctx context.Context, parent *os.Root, old *outputFile) {
@@ -99,35 +110,39 @@ func (o *oldCopy) indexChunks(ctx context.Context, parent *os.Root, old *outputF
 	}
 }
 
-// ReadChunk fills buffer with the old bytes of t's whole chunk, and with zeros where there are none.
+// hasCandidate reports whether readChunk has any file to read for t.
+func (o *oldCopy) hasCandidate(t *task) bool {
+	_, isMoved := o.movedChunks[t.Link]
+	return isMoved || slices.ContainsFunc(t.spans, func(s span) bool { return s.file.hasOldFile || o.findMovedFile(s) != nil })
+}
+
+func (o *oldCopy) findMovedFile(s span) *outputFile {
+	return o.movedSmallFiles[smallFileKey{name: s.file.oldPosition.Name, size: s.length}]
+}
+
+// readChunk fills buffer with the old bytes of t's extent, and with zeros where there are none.
 // A pack is assembled at its new offsets, so its unchanged files match even if others have grown.
 func (o *oldCopy) readChunk(t *task, buffer []byte) {
 	cursor := localfs.NewCursor(o.parent)
 	defer cursor.Close()
 	if moved, isMoved := o.movedChunks[t.Link]; isMoved {
-		moved.file.readAt(cursor, buffer, moved.fileOffset)
+		moved.file.readAt(cursor, buffer, moved.fileOffset+int64(t.Offset))
 		return
 	}
-	spans := make([]span, len(t.spans))
-	for index, s := range t.spans {
-		moved := o.movedSmallFiles[smallFileKey{name: s.file.position.Name, size: s.length}]
-		s.file = &outputFile{position: replaceTop(s.file.position, o.name), exists: true}
-		if moved != nil && !hasFileOfSize(cursor, s.file.position, s.length) {
+	var spans []span
+	for _, s := range t.spans {
+		switch moved := o.findMovedFile(s); {
+		case moved != nil && !s.file.isComparable:
 			s.file = moved
+		case s.file.hasOldFile:
+			s.file = s.file.getOldFile()
+		default:
+			continue
 		}
-		spans[index] = s
+		spans = append(spans, s)
 	}
 	clear(buffer)
-	readCoveringSpans(spans, buffer, 0, func(file *outputFile, part []byte, fileOffset int64) bool {
+	readCoveringSpans(spans, buffer, t.Offset, func(file *outputFile, part []byte, fileOffset int64) bool {
 		return file.readAt(cursor, part, fileOffset)
 	})
-}
-
-func hasFileOfSize(cursor *localfs.Cursor, position manifest.Position, size int) bool {
-	parent, err := cursor.Open(position.Directory)
-	if err != nil {
-		return false
-	}
-	info, err := parent.Lstat(position.Name)
-	return err == nil && info.Size() == int64(size)
 }

@@ -51,26 +51,32 @@ func openPartialOutput(outputPath string, item files.Item) (*partialOutput, erro
 	if len(base) > maxBaseSize {
 		base = chunk.Sum([]byte(base)).String()
 	}
-	p := &partialOutput{
-		path: parent + base + PartialSuffix,
-		name: chunk.Sum([]byte(item.Root.CID.String() + "/" + item.Path())).String()[:32],
-	}
 	if err := os.MkdirAll(filepath.Dir(outputPath), 0o777); err != nil {
 		return nil, err
 	}
+	p, err := lockPartialOutput(parent + base + PartialSuffix)
+	if err != nil {
+		return nil, fmt.Errorf("output %s: %w", outputPath, err)
+	}
+	p.name = chunk.Sum([]byte(item.Root.CID.String() + "/" + item.Path())).String()[:32]
+	if err := p.adoptOtherContent(); err != nil {
+		return nil, errors.Join(fmt.Errorf("resume from %s: %w", p.path, err), p.close())
+	}
+	return p, nil
+}
+
+// lockPartialOutput creates the directory at path if necessary.
+func lockPartialOutput(path string) (*partialOutput, error) {
+	p := &partialOutput{path: path}
 	err := p.acquireLock()
 	for attempt := 1; attempt < maxLockAttempts && errors.Is(err, fs.ErrNotExist); attempt++ {
 		err = p.acquireLock()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("output %s: %w", outputPath, err)
+		return nil, err
 	}
-	p.root, err = os.OpenRoot(p.path)
-	if err != nil {
+	if p.root, err = os.OpenRoot(p.path); err != nil {
 		return nil, errors.Join(err, p.releaseLock())
-	}
-	if err := p.adoptOtherContent(); err != nil {
-		return nil, errors.Join(fmt.Errorf("resume from %s: %w", p.path, err), p.close())
 	}
 	return p, nil
 }
@@ -180,6 +186,13 @@ func removeTree(parent *os.Root, name string) error {
 		}
 		return nil
 	}
-	_ = walkDisk(context.Background(), parent, name, removeFile, nil) // RemoveAll reports what remains.
+	// RemoveAll takes a descriptor for each level, so it only reports what remains.
+	removeDirectory := func(parent *os.Root, position manifest.Position, info fs.FileInfo) error {
+		if info.IsDir() {
+			_ = parent.Remove(position.Name)
+		}
+		return nil
+	}
+	_ = walkDisk(context.Background(), parent, name, removeFile, removeDirectory)
 	return parent.RemoveAll(name)
 }

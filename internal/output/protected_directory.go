@@ -20,13 +20,12 @@ func checkUnprotected(path string, output fs.FileInfo, overwrite bool) error {
 		return nil
 	}
 	refusal := fmt.Errorf("output %s is or contains the working or home directory, and is never replaced: name the file or directory to create", path)
-	resolved := localfs.ResolvePath(path)
 	protectedPaths, err := listProtectedPaths()
+	if containsAnyPath(path, protectedPaths) {
+		return refusal
+	}
 	var protected []fs.FileInfo
 	for _, protectedPath := range protectedPaths {
-		if _, isInside := localfs.FindRelativePath(resolved, localfs.ResolvePath(protectedPath)); isInside {
-			return refusal
-		}
 		if info, err := os.Stat(protectedPath); err == nil {
 			protected = append(protected, info)
 		}
@@ -49,9 +48,17 @@ func checkUnprotected(path string, output fs.FileInfo, overwrite bool) error {
 	})
 }
 
-// listProtectedPaths returns the working directory and the caller's home directories, of which the
-// environment and the user database can name different ones. The error says that one of the two is unknown.
-func listProtectedPaths() (paths []string, err error) {
+func containsAnyPath(directory string, paths []string) bool {
+	resolved := localfs.ResolvePath(directory)
+	return slices.ContainsFunc(paths, func(path string) bool {
+		_, isInside := localfs.FindRelativePath(resolved, localfs.ResolvePath(path))
+		return isInside
+	})
+}
+
+// listHomeDirectories returns the caller's home directories, of which the environment and the user database can
+// name different ones. The error says that none is known.
+func listHomeDirectories() (paths []string, err error) {
 	if home, err := os.UserHomeDir(); err == nil {
 		paths = append(paths, home)
 	}
@@ -65,6 +72,12 @@ func listProtectedPaths() (paths []string, err error) {
 			paths = append(paths, account.HomeDir)
 		}
 	}
+	return paths, err
+}
+
+// listProtectedPaths returns the working and home directories. The error says that one of the two is unknown.
+func listProtectedPaths() (paths []string, err error) {
+	paths, err = listHomeDirectories()
 	// os.Getwd fails in a directory that the user may not search.
 	workingDirectory, workingErr := syscall.Getwd()
 	if workingErr == nil {

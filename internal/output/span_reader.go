@@ -2,7 +2,6 @@ package output
 
 import (
 	"io"
-	"os"
 
 	"github.com/lumen-archive/lumen/internal/localfs"
 )
@@ -19,14 +18,13 @@ func newFileSpanReader(reader io.ReaderAt) spanReader {
 	}
 }
 
-func newDirectorySpanReader(root *os.Root) spanReader {
-	return func(spans []span, buffer []byte, offset int) bool {
-		cursor := localfs.NewCursor(root)
-		defer cursor.Close()
-		return readCoveringSpans(spans, buffer, offset, func(file *outputFile, part []byte, fileOffset int64) bool {
-			return file.readAt(cursor, part, fileOffset)
-		})
-	}
+// readPartialSpans is the spanReader of the partial output.
+func (w *treeWriter) readPartialSpans(spans []span, buffer []byte, offset int) bool {
+	cursor := localfs.NewCursor(w.root)
+	defer cursor.Close()
+	return readCoveringSpans(spans, buffer, offset, func(file *outputFile, part []byte, fileOffset int64) bool {
+		return file.readAt(cursor, part, fileOffset)
+	})
 }
 
 // readCoveringSpans calls readAt for each part of buffer, which starts at offset in a chunk, that a

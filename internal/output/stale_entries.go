@@ -20,7 +20,7 @@ const modeProbeName = "probe"
 // pruneStaleEntries makes every entry that an earlier download left agree with the manifest in all
 // but a file's bytes, which tasks verify: anyone may have changed the partial output since. It
 // reports whether the top entry remains.
-func (w *treeWriter) pruneStaleEntries() (exists bool, err error) {
+func (w *replacementWriter) pruneStaleEntries() (exists bool, err error) {
 	if _, err := w.root.Lstat(w.topName); errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -62,7 +62,7 @@ func (w *treeWriter) pruneStaleEntries() (exists bool, err error) {
 
 // probeCreatedModes maps each mode that a download requests to the one that a new entry gets, which
 // depends on the umask, default ACLs and the file system.
-func (w *treeWriter) probeCreatedModes() (map[fs.FileMode]fs.FileMode, error) {
+func (w *replacementWriter) probeCreatedModes() (map[fs.FileMode]fs.FileMode, error) {
 	modes := make(map[fs.FileMode]fs.FileMode)
 	for _, entryType := range []manifest.EntryType{manifest.EntryFile, manifest.EntryExecutable, manifest.EntryDirectory} {
 		probe := outputFile{position: manifest.Position{Name: modeProbeName}, mode: files.Item{Entry: manifest.Entry{Type: entryType}}.GetMode()}
@@ -85,7 +85,7 @@ func (w *treeWriter) probeCreatedModes() (map[fs.FileMode]fs.FileMode, error) {
 }
 
 // findSource returns the item that belongs at a position of the partial output.
-func (w *treeWriter) findSource(position manifest.Position) (item files.Item, isListed bool, err error) {
+func (w *replacementWriter) findSource(position manifest.Position) (item files.Item, isListed bool, err error) {
 	if position.Directory == "" {
 		return w.top, true, nil
 	}

@@ -50,3 +50,12 @@ func copyAttribute(file *os.File, sourcePath, name string) error {
 	}
 	return unix.Fsetxattr(int(file.Fd()), name, value[:size], 0)
 }
+
+func syncFileSystem(directory *os.Root) error {
+	file, err := directory.Open(".")
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return os.NewSyscallError("syncfs", unix.Syncfs(int(file.Fd())))
+}

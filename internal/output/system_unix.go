@@ -66,3 +66,7 @@ func mergeModes(oldMode, createdMode fs.FileMode) fs.FileMode {
 	}
 	return permissions
 }
+
+func renameEntry(oldParent *os.File, oldName string, newParent *os.File, newName string) error {
+	return unix.Renameat(int(oldParent.Fd()), oldName, int(newParent.Fd()), newName)
+}

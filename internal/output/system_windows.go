@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/windows"
 )
@@ -64,4 +65,13 @@ func copyPermissions(file *os.File, _ fs.FileInfo, old replacedEntry) error {
 		_ = windows.SetNamedSecurityInfo(file.Name(), windows.SE_FILE_OBJECT, windows.OWNER_SECURITY_INFORMATION, owner, nil, nil, nil)
 	}
 	return ignoreUnsupported(err)
+}
+
+func renameEntry(oldParent *os.File, oldName string, newParent *os.File, newName string) error {
+	return os.Rename(filepath.Join(oldParent.Name(), oldName), filepath.Join(newParent.Name(), newName))
+}
+
+// getInodeVersion has only the creation time, because the change time needs an open file.
+func getInodeVersion(info fs.FileInfo) (inode uint64, changeTime int64) {
+	return 0, info.Sys().(*syscall.Win32FileAttributeData).CreationTime.Nanoseconds()
 }
