@@ -22,6 +22,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [read-ahead](read-ahead.md): read-ahead by each reader's rate, and turns when memory is short.
 - [gateway-load](gateway-load.md): admitting thousands of clients by memory and bandwidth.
 - [gateway-disk-cache](gateway-disk-cache.md): a cache on disk that trusts nothing in it.
+- [sync](sync.md): mirroring in place, and deciding that a file is unchanged.
 
 ## Popular content and overload
 

@@ -48,8 +48,8 @@ func compareFingerprints(a, b fingerprint) int { return bytes.Compare(a[:], b[:]
 // fingerprints. Since a damaged or outdated one matches nothing, the file needs no validation.
 type syncIndex struct {
 	// path is empty if nothing is saved.
-	path  string
-	saved []fingerprint
+	path    string
+	saved   []fingerprint
 	savedAt time.Time
 
 	mutex sync.Mutex
