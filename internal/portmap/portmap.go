@@ -26,7 +26,12 @@ const (
 	maxRetryInterval = 30 * time.Minute
 
 	discoveryTimeout = 15 * time.Second
-	requestTimeout   = 3 * time.Second
+	// requestTimeout covers one exchange of NAT-PMP.
+	requestTimeout = 3 * time.Second
+	// mappingTimeout covers three UPnP actions of 30 s each (UPnP Device Architecture 1.1, section 3.2.2).
+	mappingTimeout = 90 * time.Second
+	// closeTimeout is how long Close waits for the router. A mapping that remains expires with its lease.
+	closeTimeout = 8 * time.Second
 	// portAttemptCount is how many external ports to try: another host may have the first.
 	portAttemptCount = 3
 )
@@ -65,6 +70,9 @@ type Mapper struct {
 	finders []func(context.Context) ([]router, error)
 	cancel  context.CancelFunc
 	done    chan struct{}
+	// requestCtx outlives cancel by closeTimeout, because Close must learn of a mapping in order to remove it.
+	requestCtx     context.Context
+	cancelRequests context.CancelFunc
 
 	// The goroutine that runs maintain owns the fields below.
 	router   router // Nil without a mapping.
@@ -85,6 +93,7 @@ func startMapper(config Config, finders ...func(context.Context) ([]router, erro
 	config.Random = cmp.Or(config.Random, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	ctx, cancel := context.WithCancel(context.Background())
 	m := &Mapper{config: config, finders: finders, cancel: cancel, done: make(chan struct{})}
+	m.requestCtx, m.cancelRequests = context.WithCancel(context.Background())
 	go m.maintain(ctx)
 	return m
 }
@@ -93,6 +102,8 @@ func startMapper(config Config, finders ...func(context.Context) ([]router, erro
 func (m *Mapper) Close() {
 	if m != nil {
 		m.cancel()
+		timer := time.AfterFunc(closeTimeout, m.cancelRequests)
+		defer timer.Stop()
 		<-m.done
 	}
 }
@@ -155,7 +166,9 @@ func (m *Mapper) create(ctx context.Context, candidate router) (granted mapping,
 	// A stable port keeps the address that peers remember valid.
 	port := cmp.Or(m.external.Port(), m.config.Listen.Port())
 	for range portAttemptCount {
-		if granted, err = m.request(candidate, port); err == nil || errors.Is(err, errSecondNAT) || ctx.Err() != nil {
+		granted, err = m.request(candidate, port)
+		// After a timeout the router may have the mapping, and each further port would add another.
+		if err == nil || errors.Is(err, errSecondNAT) || errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			break
 		}
 		port = uint16(20000 + m.config.Random.IntN(40000))
@@ -163,13 +176,12 @@ func (m *Mapper) create(ctx context.Context, candidate router) (granted mapping,
 	return granted, err
 }
 
-// request is not interrupted by Close, which must learn of a mapping in order to remove it.
 func (m *Mapper) request(candidate router, externalPort uint16) (mapping, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	ctx, cancel := context.WithTimeout(m.requestCtx, mappingTimeout)
 	defer cancel()
 	granted, err := candidate.addMapping(ctx, m.config.Listen.Port(), externalPort)
 	if err != nil {
-		return mapping{}, err
+		return mapping{}, errors.Join(err, ctx.Err()) // The UPnP client does not wrap its causes.
 	}
 	if !isPublicIPv4(granted.external.Addr()) {
 		m.remove(candidate, granted.external)
@@ -180,7 +192,7 @@ func (m *Mapper) request(candidate router, externalPort uint16) (mapping, error)
 }
 
 func (m *Mapper) remove(owner router, external netip.AddrPort) {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	ctx, cancel := context.WithTimeout(m.requestCtx, mappingTimeout)
 	defer cancel()
 	if err := owner.removeMapping(ctx, m.config.Listen.Port(), external.Port()); err != nil {
 		m.config.Logger.Warn("cannot remove the port mapping", "external", external, "error", err)

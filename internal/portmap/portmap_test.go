@@ -142,3 +142,37 @@ func TestOnlyNodesBehindNATAreEligible(t *testing.T) {
 		}
 	}
 }
+
+// slowRouter applies each request at once, and answers after delay.
+type slowRouter struct {
+	*fakeRouter
+	delay time.Duration
+}
+
+func (r slowRouter) addMapping(ctx context.Context, internalPort, externalPort uint16) (mapping, error) {
+	granted, err := r.fakeRouter.addMapping(ctx, internalPort, externalPort)
+	select {
+	case <-time.After(r.delay):
+		return granted, err
+	case <-ctx.Done():
+		return mapping{}, errors.New("no answer")
+	}
+}
+
+func TestSlowRouterGetsOneMapping(t *testing.T) {
+	for delay, expectedChangeCount := range map[time.Duration]int{4 * time.Second: 1, time.Minute: 1, time.Hour: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			fake := &fakeRouter{address: publicAddress, expiries: map[uint16]time.Time{}}
+			changeCount := 0
+			mapper := startMapper(Config{Listen: listenAddress, OnChange: func(netip.AddrPort) { changeCount++ }}, func(context.Context) ([]router, error) {
+				return []router{slowRouter{fakeRouter: fake, delay: delay}}, nil
+			})
+			time.Sleep(10 * time.Minute)
+			closeTime := time.Now()
+			mapper.Close()
+			if changeCount != expectedChangeCount || len(fake.expiries) > 1-expectedChangeCount || time.Since(closeTime) > 10*time.Second {
+				t.Errorf("delay %v: %d changes, mappings %v left, and Close took %v", delay, changeCount, fake.expiries, time.Since(closeTime))
+			}
+		})
+	}
+}
