@@ -132,12 +132,23 @@ func (w *lossWindow) addOutcome(c *congestion, count int, isAcked bool) {
 	}
 }
 
+// computeUndroppedRate returns the part of capacity that a slow uplink without a long queue has not dropped, and 0 for
+// any other. The acknowledged bytes understate such a link: in a crowd, half of it carries ACKs, busy datagrams and the
+// answers to dials that have timed out. An estimate that follows them delays every handshake, and then stays low.
+func (w *lossWindow) computeUndroppedRate(capacity float64) float64 {
+	if capacity >= timingNoiseRate || w.minDelay > maxTimingNoise {
+		return 0
+	}
+	return capacity * float64(w.packetCount-w.lostCount) / float64(w.packetCount)
+}
+
 func (d *lossDetector) endWindow(now instant, capacity, randomLoss float64) evidence {
 	w := d.window
 	d.startWindow(now)
 	previousRate := d.deliveredRate
 	d.deliveredRate = float64(w.ackedBytes) / (now - w.startAt).Seconds() / (1 - randomLoss)
 	bestRate := max(previousRate, d.deliveredRate)
+	carriedRate := max(d.deliveredRate, w.computeUndroppedRate(capacity))
 
 	// The session with the most losses is left out, since its own path may cause them.
 	others := lossCount{w.total.packetCount - w.worst.packetCount, w.total.lostCount - w.worst.lostCount}
@@ -149,13 +160,13 @@ func (d *lossDetector) endWindow(now instant, capacity, randomLoss float64) evid
 	d.lossyCount = countConsecutive(d.lossyCount, isLossy && bestRate > capacity/3)
 	// Sessions that lose nearly everything learn of it one at a time, so a window may show only one.
 	isSuspected := others.packetCount > 0 && isLimited || d.collapsedCount > 0 && 2*w.lostCount > w.packetCount
-	d.collapsedCount = countConsecutive(d.collapsedCount, isSuspected && d.deliveredRate < capacity/2)
+	d.collapsedCount = countConsecutive(d.collapsedCount, isSuspected && carriedRate < capacity/2)
 	isSole := others.packetCount <= w.packetCount/8
 	d.soleLossyCount = countConsecutive(d.soleLossyCount, isSole && w.worst.exceedsChance(maxRandomLoss, 1, 1))
 	switch {
 	case d.collapsedCount >= collapseWindowCount:
 		d.lossyCount = 0
-		return evidence{kind: evidenceCollapse, rate: bestRate, weight: fullWeight}
+		return evidence{kind: evidenceCollapse, rate: max(bestRate, carriedRate), weight: fullWeight}
 	case d.lossyCount == overflowWindowCount, d.lossyCount > 0 && capacity < timingNoiseRate:
 		// On a slow uplink, one window outlasts several raises of the capacity.
 		d.lossyCount = 0

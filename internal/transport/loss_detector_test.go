@@ -60,3 +60,36 @@ func TestOutageIsNotTakenForHeavyLoss(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowUplinkCollapsesOnlyWithHeavyLossOrALongQueue(t *testing.T) {
+	const capacity, acknowledgedRate = 300e3 / 8, 100e3 / 8
+	for name, c := range map[string]struct {
+		lostCount    int
+		queueDelay   time.Duration
+		expectedRate float64
+	}{
+		"light loss": {lostCount: 5},
+		"heavy loss": {lostCount: 15, expectedRate: capacity * 9 / minLossWindowPackets},
+		"long queue": {queueDelay: 2 * maxTimingNoise, expectedRate: acknowledgedRate},
+	} {
+		var detector lossDetector
+		var observed evidence
+		sessions := make([]congestion, minLossWindowPackets)
+		for now := time.Second; now <= collapseWindowCount*time.Second; now += time.Second {
+			detector.startWindow(now)
+			detector.addBytes(now, acknowledgedRate)
+			for index := range sessions {
+				sessions[index].delay.queue = c.queueDelay
+				detector.addPackets(now, &sessions[index], 1, index >= c.lostCount, false)
+			}
+			observed = detector.endWindow(now+time.Second, capacity, 0)
+		}
+		var collapsedRate float64
+		if observed.kind == evidenceCollapse {
+			collapsedRate = observed.rate
+		}
+		if collapsedRate != c.expectedRate {
+			t.Errorf("%s: the rate of the collapse is %.0f, expected %.0f (0 is no collapse)", name, collapsedRate, c.expectedRate)
+		}
+	}
+}
