@@ -60,7 +60,8 @@ func (f *fetch) updateSupply() {
 			pipelineBytes += s.path.rate * s.path.roundTrip.Seconds()
 		case f.isThrottled() && !f.clock.risksTimeout():
 			isAlive = true
-		case !s.isOverdue() || f.clock.stallTime < limitedDelay+4*s.path.roundTrip:
+		case !s.isOverdue() && f.clock.directStallTime == f.clock.stallTime, f.clock.directStallTime < limitedDelay+4*s.path.roundTrip:
+			// The blocks of a relay say nothing of a direct source, and must not make a crashed one pending again.
 			isPending = true
 		}
 	}
