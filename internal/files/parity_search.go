@@ -132,7 +132,15 @@ func (s *ListScan) listGroups(ctx context.Context, list *parity.List) iter.Seq[p
 		if slices.ContainsFunc(list.Groups, isStopped) {
 			return
 		}
-		for _, copies := range list.Pages {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		nextLoad := 1
+		for index, copies := range list.Pages {
+			// The first page has the groups of a tree's first edition, and each update adds some to the others.
+			for ; index > 0 && nextLoad < min(index+manifestLookahead, len(list.Pages)); nextLoad++ {
+				next := list.Pages[nextLoad][0]
+				s.resolver.startLoad(ctx, NewRefExtent(next, 0, next.Size).Link, manifest.CID{})
+			}
 			page := s.readList(ctx, copies[:]...)
 			if page != nil && slices.ContainsFunc(page.Groups, isStopped) {
 				return
