@@ -132,6 +132,28 @@ func (d *Downloader) ListClosest(key chunk.Key) []wire.Contact {
 	return nil
 }
 
+// ListHolders returns the nodes that have recently served key directly, nearest first.
+func (d *Downloader) ListHolders(key chunk.Key) []wire.Contact {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	saved, _ := d.engine.hints.Peek(key)
+	if time.Since(saved.savedAt) >= hintTTL {
+		return nil
+	}
+	holders := slices.DeleteFunc(slices.Clone(saved.serving), func(holder wire.Contact) bool { return holder.Via != nil })
+	slices.SortFunc(holders, func(a, b wire.Contact) int {
+		return cmp.Compare(d.engine.ensurePath(a).roundTrip, d.engine.ensurePath(b).roundTrip)
+	})
+	return holders
+}
+
+// SuggestHolders makes the next fetch of key ask holders before any lookup.
+func (d *Downloader) SuggestHolders(key chunk.Key, holders []wire.Contact) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.engine.holderHints.addHints([]wire.HolderHint{{KeyPrefix: wire.GetKeyPrefix(key), Holders: holders}})
+}
+
 // ForgetPaths discards what the downloader has measured of other nodes, for the testbed.
 func (d *Downloader) ForgetPaths() {
 	d.mu.Lock()

@@ -59,6 +59,9 @@ func (n *Node) searchParityLists(ctx context.Context, query parity.Query, isAuth
 	search := &listSearch{node: n, query: query, isAuthorizedOnly: isAuthorizedOnly, hasAnswered: make(map[identity.NodeID]bool)}
 	defer search.requests.Wait()
 	defer cancel()
+	if found := search.askManifestHolders(ctx); len(found) > 0 {
+		return found, nil
+	}
 	lookupCtx, cancelLookup := context.WithTimeout(ctx, quickLookupTime)
 	defer cancelLookup()
 	closest, err := n.finder.EstimateClosest(lookupCtx, identity.NodeID(query.Manifest))
@@ -98,6 +101,22 @@ type listAnswer struct {
 	id    identity.NodeID
 	found []parity.Ref
 	err   error
+}
+
+// askManifestHolders asks the nodes that have just served the manifest, which takes neither a lookup nor a handshake.
+// They are among the closest to a list's key too, so they have its records and probably the list itself.
+func (s *listSearch) askManifestHolders(ctx context.Context) []parity.Ref {
+	holders := s.node.downloader.ListHolders(s.query.Manifest)
+	if len(holders) == 0 || len(s.query.Known) > 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, quickLookupTime)
+	defer cancel()
+	found, _ := s.askInOrder(ctx, holders) // After a failure, the closest nodes decide.
+	for _, ref := range found {
+		s.node.downloader.SuggestHolders(ref.Key, holders)
+	}
+	return found
 }
 
 // askInOrder returns the first answer that has candidates. Each other answer starts two more requests.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -20,6 +21,7 @@ func TestParitySearchOfANewReaderDoesNotAwaitCrashedNodes(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		requireSearchWithoutLookup(t, cluster, saved.CID.Key)
 		for _, crashed := range cluster.Nodes[24:] {
 			crashed.SetCutOff(true)
 		}
@@ -36,4 +38,18 @@ func TestParitySearchOfANewReaderDoesNotAwaitCrashedNodes(t *testing.T) {
 			t.Errorf("the searches took %v, expected a median of at most %v", durations, maxMedianTime)
 		}
 	})
+}
+
+// requireSearchWithoutLookup expects a new reader that has just fetched a manifest to find its list in one round trip.
+func requireSearchWithoutLookup(t *testing.T, cluster *nodetest.Cluster, manifestKey chunk.Key) {
+	const roundTrip = 150 * time.Millisecond
+	reader := cluster.AddClient(nodetest.Options{Link: netem.NewLink(20e6, 100e6, roundTrip, 0)})
+	if result := reader.Fetch(manifestKey); result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	startTime := time.Now()
+	found, err := reader.FindParityLists(t.Context(), parity.Query{Manifest: manifestKey})
+	if elapsed := time.Since(startTime); len(found) == 0 || elapsed >= 2*roundTrip {
+		t.Errorf("%d lists and error %v after %v, expected a list within %v", len(found), err, elapsed, 2*roundTrip)
+	}
 }
