@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/carrier"
+	"github.com/lumen-archive/lumen/internal/carrierserver"
 	"github.com/lumen-archive/lumen/internal/control"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/node"
@@ -36,6 +38,11 @@ type NodeConfig struct {
 	Listen netip.AddrPort
 	// Advertise is the public address, if peers cannot observe it, as behind a forwarded port.
 	Advertise netip.AddrPort
+	// DisableCarriers stops the node from serving browsers and hosts without UDP. By default it accepts WebRTC on its UDP
+	// port, and TCP on the port with the same number. A TCP port that is in use is a [Problem], and no error.
+	DisableCarriers bool
+	// HTTPSListen is an optional second TCP address, which the public port 443 leads to. Many proxies allow no other port.
+	HTTPSListen netip.AddrPort
 	// Quota is a hard cap on disk use, in bytes. CacheSize is the memory for popular chunks, of which
 	// at most 64 MiB are used. Zero turns caching off.
 	Quota, CacheSize int64
@@ -91,14 +98,14 @@ func StartNode(network *Network, config NodeConfig) (*Node, error) {
 			config.Listen = netip.AddrPortFrom(config.Listen.Addr(), 0)
 		}
 	}
-	conn, err := udp.Listen(config.Listen)
+	conn, carriers, err := config.listen()
 	if err != nil {
 		return nil, err
 	}
 	inner, err := node.Start(node.Config{
 		MeasureRunQueue: rpc.NewRunQueueMeter().MeasureLength, CheckpointDirectory: voter.CreateCheckpointDirectory(),
 
-		Network: network, Conn: conn, DataDirectory: config.DataDirectory, Advertise: config.Advertise,
+		Network: network, Conn: conn, Carriers: carriers, DataDirectory: config.DataDirectory, Advertise: config.Advertise,
 		Quota: config.Quota, CacheSize: config.CacheSize, ProviderLimit: config.ProviderLimit,
 		UploadRate: config.UploadRate, DownloadRate: config.DownloadRate, AlwaysOn: config.AlwaysOn,
 		PortMapping: config.PortMapping && !config.Listen.Addr().IsLoopback(),
@@ -117,10 +124,24 @@ func StartNode(network *Network, config NodeConfig) (*Node, error) {
 	return n, nil
 }
 
+func (config NodeConfig) listen() (udp.Conn, carrier.Server, error) {
+	if config.DisableCarriers {
+		conn, err := udp.Listen(config.Listen)
+		return conn, nil, err
+	}
+	server, err := carrierserver.Listen(carrierserver.Config{Address: config.Listen, HTTPSAddress: config.HTTPSListen, Logger: config.Logger})
+	if err != nil {
+		return nil, nil, err
+	}
+	return server.Conn(), server, nil
+}
+
 func (config NodeConfig) validate() error {
 	switch {
 	case config.DataDirectory == "":
 		return errors.New("the node has no data directory")
+	case config.DisableCarriers && config.HTTPSListen.IsValid():
+		return errors.New("an HTTPS listen address requires carriers, which are turned off")
 	case min(config.Quota, config.CacheSize, config.UploadRate, config.DownloadRate, config.RepairRate, int64(config.ProviderLimit)) < 0:
 		return errors.New("the quota, cache size, rates and provider limit must not be negative")
 	}

@@ -53,7 +53,8 @@ type Status struct {
 	DiskFreeBytes int64    `json:"disk_free_bytes"`
 	Problems      Problems `json:"problems"`
 
-	Traffic TrafficStatus `json:"traffic"`
+	Traffic  TrafficStatus `json:"traffic"`
+	Carriers CarrierStatus `json:"carriers"`
 
 	RequestCount   int64 `json:"request_count"`
 	RejectionCount int64 `json:"rejection_count"`
@@ -124,10 +125,41 @@ func (n *Node) GetStatus() Status {
 		RepairQueueLength: s.Repair.QueuedChunks, RepairedBytes: s.Repair.CreatedBytes,
 		RebuildQueueLength: rebuilds.WaitingChunks, RebuiltChunkCount: rebuilds.RebuiltChunks,
 	}
+	status.Carriers = exportCarrierStatus(n.node.GetCarrierStatus(), s.Address)
 	if s.StorageError != nil {
 		status.StorageError = s.StorageError.Error()
 	}
 	return status
+}
+
+// CarrierStatus describes how the node serves browsers and hosts without UDP.
+type CarrierStatus struct {
+	Enabled bool `json:"enabled"`
+	// TCPAddress is the public address that the node advertises, and UnreachableAddress one that peers have failed to
+	// connect to. Either may be empty.
+	TCPAddress         string `json:"tcp_address"`
+	UnreachableAddress string `json:"unreachable_address"`
+	// CongestionControl is that of TCP, such as "bbr", or empty if the system does not report it.
+	CongestionControl string `json:"congestion_control"`
+	// DataChannelCount and WebSocketCount are the open carriers. RefusedCount were refused or ended by a limit.
+	DataChannelCount int   `json:"data_channel_count"`
+	WebSocketCount   int   `json:"websocket_count"`
+	AcceptedCount    int64 `json:"accepted_count"`
+	RefusedCount     int64 `json:"refused_count"`
+	// SentBytes and ReceivedBytes are those of the carried datagrams, which the totals of [Status] include.
+	// DropCount datagrams did not fit a send queue.
+	SentBytes     int64 `json:"sent_bytes"`
+	ReceivedBytes int64 `json:"received_bytes"`
+	DropCount     int64 `json:"drop_count"`
+}
+
+func exportCarrierStatus(s node.CarrierStatus, address netip.AddrPort) CarrierStatus {
+	tcpAddress, _ := s.Advertised.GetTCPAddress(address)
+	return CarrierStatus{
+		Enabled: s.Advertised.HasWebRTC(), TCPAddress: formatAddress(tcpAddress), UnreachableAddress: formatAddress(s.Unreachable),
+		CongestionControl: s.CongestionControl, DataChannelCount: s.DataChannelCount, WebSocketCount: s.WebSocketCount,
+		AcceptedCount: s.AcceptedCount, RefusedCount: s.RefusedCount, SentBytes: s.SentBytes, ReceivedBytes: s.ReceivedBytes, DropCount: s.DropCount,
+	}
 }
 
 // CountTimeouts returns the number of the node's chunk fetches that have timed out, for every cause, such

@@ -21,8 +21,10 @@ type nodeCommand struct {
 	networkFlag
 	dataDirectoryFlag
 	stateFlags
-	Listen      socketAddress `placeholder:"ADDRESS" help:"UDP address, as IP:PORT or :PORT (default: port 4747 on every interface)."`
+	Listen      socketAddress `placeholder:"ADDRESS" help:"UDP and TCP address, as IP:PORT or :PORT (default: port 4747 on every interface)."`
 	Advertise   socketAddress `placeholder:"ADDRESS" help:"Public IP:PORT, if peers cannot observe it."`
+	Carriers    bool          `negatable:"" default:"true" help:"Serve browsers and hosts without UDP, by WebRTC and TCP (default: true)."`
+	HTTPSListen socketAddress `name:"https-listen" placeholder:"ADDRESS" help:"Second TCP address for them, which the public port 443 leads to, such as :443 (default: none)."`
 	AdminListen socketAddress `placeholder:"ADDRESS" help:"Loopback TCP address of the status page, metrics and profiles, such as localhost:4748 (default: none)."`
 	Quota       byteSize      `default:"64GiB" help:"Hard cap on disk use."`
 	CacheSize   byteSize      `default:"64MiB" help:"Memory for popular chunks, at most 64MiB; 0 turns caching off."`
@@ -93,6 +95,7 @@ func (cmd *nodeCommand) runNode(ctx context.Context, c *console) error {
 	node, err := lumen.StartNode(network, lumen.NodeConfig{
 		MonthlyTraffic: int64(cmd.MonthlyTraffic), TrafficResetDay: cmd.TrafficResetDay, RateSchedule: schedule, Release: getVersion(),
 		DataDirectory: cmd.DataDirectory, Listen: cmd.Listen.AddrPort, Advertise: cmd.Advertise.AddrPort,
+		DisableCarriers: !cmd.Carriers, HTTPSListen: cmd.HTTPSListen.AddrPort,
 		Quota: int64(cmd.Quota), CacheSize: int64(cmd.CacheSize), ProviderLimit: int(cmd.ProviderLimit),
 		UploadRate: int64(cmd.UploadRate), DownloadRate: int64(cmd.DownloadRate), RepairRate: int64(cmd.RepairRate), AlwaysOn: cmd.AlwaysOn,
 		PortMapping: cmd.PortMapping, Founder: cmd.Founder, ProtocolVersion: cmd.ProtocolVersion, Logger: logger,

@@ -62,6 +62,7 @@ func describeStatus(status lumen.Status, versionCounts map[int]int) [][2]string 
 		{"Repair", describeRepair(status)},
 		{"Served", fmt.Sprintf("%s since the start; %s requests, %s of them rejected",
 			formatSize(status.ServedBytes), humanize.Comma(status.RequestCount), humanize.Comma(status.RejectionCount))},
+		{"Carriers", describeCarriers(status.Carriers)},
 		{"Traffic", describeTraffic(status.Traffic)},
 		{"Lifetime", fmt.Sprintf("%s served to readers and %s copied for repair; %s sent and %s received",
 			formatSize(lifetime.ServedBytes), formatSize(lifetime.RepairedBytes), formatSize(lifetime.SentBytes), formatSize(lifetime.ReceivedBytes))},
@@ -116,6 +117,24 @@ func describeReachability(status lumen.Status) string {
 		return fmt.Sprintf("Through %d relays. Forwarding UDP to %s would make the node more useful.", status.RelayCount, status.ListenAddress)
 	}
 	return "Not yet; listening on " + status.ListenAddress
+}
+
+func describeCarriers(status lumen.CarrierStatus) string {
+	if !status.Enabled {
+		return "Off, so browsers and hosts without UDP need relays"
+	}
+	text := "WebRTC only"
+	if status.TCPAddress != "" {
+		text = "WebRTC, and TCP at " + status.TCPAddress
+	}
+	text += fmt.Sprintf("; %d browsers and %d WebSockets connected; %s sent", status.DataChannelCount, status.WebSocketCount, formatSize(status.SentBytes))
+	switch {
+	case status.UnreachableAddress != "":
+		text += fmt.Sprintf(". Peers cannot reach TCP %s: opening or forwarding it would help readers without UDP.", status.UnreachableAddress)
+	case status.TCPAddress != "" && status.CongestionControl != "" && status.CongestionControl != "bbr":
+		text += fmt.Sprintf(". TCP uses %s: allowing BBR would be faster on lossy links.", status.CongestionControl)
+	}
+	return text
 }
 
 func describeRepair(status lumen.Status) string {

@@ -95,4 +95,14 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	addCounter("sent_bytes", "IP bytes sent.", s.SentBytes)
 	addCounter("received_bytes", "IP bytes received.", s.ReceivedBytes)
 	addCounter("retransmitted_bytes", "Message bytes sent again.", s.RetransmittedBytes)
+
+	for kind, count := range map[string]int{"webrtc": s.Carriers.DataChannelCount, "websocket": s.Carriers.WebSocketCount} {
+		add(prometheus.GaugeValue, "carriers", "Open carriers of browsers and of hosts without UDP.", int64(count), prometheus.Labels{"kind": kind})
+	}
+	addFlag("tcp_reachable", "1 if the node advertises a TCP port for carriers.", s.Carriers.TCPAddress != "")
+	addCounter("accepted_carriers", "Carriers that have opened.", s.Carriers.AcceptedCount)
+	addCounter("refused_carriers", "Carriers that a limit has refused or ended.", s.Carriers.RefusedCount)
+	addCounter("carrier_sent_bytes", "Datagram bytes sent over carriers.", s.Carriers.SentBytes)
+	addCounter("carrier_received_bytes", "Datagram bytes received over carriers.", s.Carriers.ReceivedBytes)
+	addCounter("carrier_dropped_datagrams", "Datagrams that did not fit the send queue of a TCP carrier.", s.Carriers.DropCount)
 }

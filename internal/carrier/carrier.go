@@ -28,9 +28,6 @@ const (
 	ICEUsername            = "lumen"
 	ICEPassword            = "lumen+carriers+are+public"
 	CertificateFingerprint = "17:75:C2:C4:52:3E:D6:28:DA:82:E2:CD:C1:A9:32:48:29:1F:44:CA:B3:6E:2C:BE:69:09:FB:12:F2:F3:1C:12"
-
-	// SCTPPort is that of both ends of a data channel's association.
-	SCTPPort = 5000
 )
 
 // FormatAnswer returns the SDP answer of the node at address, for an offer whose only section is a data
@@ -49,8 +46,8 @@ func FormatAnswer(address netip.AddrPort, carriers identity.Carriers) string {
 		"a=ice-ufrag:" + ICEUsername,
 		"a=ice-pwd:" + ICEPassword,
 		"a=fingerprint:sha-256 " + CertificateFingerprint,
-		"a=setup:passive",
-		fmt.Sprintf("a=sctp-port:%d", SCTPPort),
+		"a=setup:active",
+		"a=sctp-port:5000",
 		fmt.Sprintf("a=max-message-size:%d", MaxDatagramSize),
 		// The priorities are those that RFC 8445, section 5.1.2, and RFC 6544, section 4.2, recommend.
 		fmt.Sprintf("a=candidate:1 1 udp 2130706431 %v %d typ host", address.Addr(), address.Port()),

@@ -36,6 +36,10 @@ func (r *Relay) handleDialBack(request *rpc.Request, dialBack *wire.DialBack) {
 		request.Reply(wire.NewReject(wire.ReasonUnsupported, errCarried))
 		return
 	}
+	if dialBack.TCPToken != nil {
+		r.probeTCP(request, dialBack)
+		return
+	}
 	contacts := rpc.ImportContacts(append(dialBack.Prober, dialBack.Target...), request.Session)
 	if len(contacts) != 1 || !contacts[0].Address.IsValid() {
 		request.Reply(wire.NewReject(wire.ReasonInvalid, errDialBackTarget))

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/carrier"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 	"github.com/lumen-archive/lumen/internal/identity"
@@ -54,6 +55,9 @@ type attachment struct {
 
 // Relay passes requests on to the NAT nodes that are attached to this node.
 type Relay struct {
+	// Carriers, if set before the endpoint serves, sends the TCP probes that peers ask for.
+	Carriers carrier.Server
+
 	endpoint       *rpc.Endpoint
 	gate, dialGate *rpc.Gate
 	holders        *placement.Map

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/carrier"
 	"github.com/lumen-archive/lumen/internal/carrierpool"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -30,6 +31,8 @@ type Config struct {
 	Network *identity.Network
 	// Conn belongs to the node, which closes it, also if Start fails.
 	Conn udp.Conn
+	// Carriers, if set, accepts carriers for Conn, and ends with it.
+	Carriers carrier.Server
 	// Fallback, if set, takes the place of Conn while UDP is blocked. It belongs to the node too.
 	Fallback *carrierpool.Pool
 	// DataDirectory makes the node a storage node. Without one it is a client.

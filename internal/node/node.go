@@ -26,6 +26,7 @@ type Node struct {
 	voterServices
 	catalogServices
 	servingServices
+	carrierServices
 	downloader *download.Downloader
 	server     *server.Server
 	// localReads has an element for each read of StartFetch from the node's own disk or cache.
@@ -79,6 +80,7 @@ func (n *Node) open() error {
 
 func (n *Node) startServices() {
 	n.isFirstRun = n.store != nil && n.claimFirstRun(n.endpoint.Self.KeyPair.Public())
+	n.createCarriers()
 	n.createRecords()
 	n.createDownloader()
 	n.createMembership()
@@ -99,6 +101,7 @@ func (n *Node) createServer() {
 	if n.store != nil {
 		config.Storage = &server.Storage{StoreConfig: n.getStoreConfig(), RecordConfig: n.getRecordConfig(), Map: n.finder.Map, Relay: nat.NewRelay(n.endpoint, n.finder.Map)}
 		n.finder.FindAttachedRoute = config.Storage.Relay.FindAttachedRoute
+		config.Storage.Relay.Carriers = n.config.Carriers
 		n.addRevocationPusher(config.Storage.Relay)
 	}
 	n.server = server.New(config)

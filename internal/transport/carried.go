@@ -17,3 +17,21 @@ func (e *Endpoint) Receive(trains []udp.Train) {
 	e.runPass(in)
 	inputPool.Put(in)
 }
+
+// ChargeOverhead counts the IP bytes of a carrier's own packets, such as its handshake, like the endpoint's. If the upload
+// cap has no room for sentBytes, it leaves those out and returns false. It has the restrictions of Receive.
+func (e *Endpoint) ChargeOverhead(sentBytes, receivedBytes int, isEssential bool) (maySend bool) {
+	burstTime := refusalBurstTime
+	if isEssential {
+		burstTime = essentialBurstTime
+	}
+	e.lock()
+	defer e.mutex.Unlock()
+	e.stats.ReceivedBytes += int64(receivedBytes)
+	if sentBytes == 0 || !e.uplink.hasCapRoom(e.now, burstTime) {
+		return false
+	}
+	e.uplink.recordUntracked(e.now, sentBytes)
+	e.stats.SentBytes += int64(sentBytes)
+	return true
+}

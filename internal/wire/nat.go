@@ -34,6 +34,8 @@ type DialBack struct {
 	// NewSocket asks for the ping to come from a new port, which a NAT has no mapping for. The node can
 	// then send the request to any prober itself.
 	NewSocket bool `cbor:"4,keyasint,omitempty"`
+	// TCPToken, in place of Prober and Target, asks the receiver to write it to TCP port Port of the caller's host.
+	TCPToken *[16]byte `cbor:"5,keyasint,omitempty"`
 }
 
 // Connect asks a relay to have an attached node dial the caller. Accept answers it.

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package carrierserver
+
+import "net"
+
+func configureListener(*net.TCPListener) (congestionControl string) { return "" }
