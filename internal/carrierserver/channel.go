@@ -131,6 +131,9 @@ func (c *dataChannel) sendReplies(p *path, hasMessages bool) {
 	for isOpen && c.association.HasReply() {
 		replies = append(replies, c.cipher.appendRecord(make([]byte, 0, 128), c.association.AppendReply))
 	}
+	if !c.association.IsEstablished() {
+		replies = append(replies, replies...) // A browser waits a second before it repeats a step of the setup.
+	}
 	c.mutex.Unlock()
 	if isEnded || isOpen && slot == nil && !c.acquireSlot(p) {
 		c.close()

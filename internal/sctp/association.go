@@ -23,19 +23,16 @@ const (
 	receiveWindow = 16 << 20
 	// maxEchoSize bounds the peer's cookie and heartbeat, which are sent back.
 	maxEchoSize = 1024
-	// forwardInterval is the least number of TSNs between two FORWARD TSN chunks.
-	forwardInterval = 16
 )
 
 // Association is one end of an association. It does no I/O, and is not safe for concurrent use. The zero value is ready.
 type Association struct {
 	peerTag uint32
-	// sentCount gives the next TSN. forwardedCount of those are abandoned, or acknowledged.
-	sentCount, forwardedCount uint32
+	sender  sender
 	// receivedTSN is the highest so far. Acknowledging everything up to it hides losses from the peer, whose
 	// congestion control would otherwise slow down the transport's ACKs.
-	receivedTSN uint32
-	isClosed    bool
+	receivedTSN             uint32
+	isEstablished, isClosed bool
 
 	// partial has the fragments of a message up to partialTSN. A reordered fragment loses its message.
 	partial    []byte
@@ -55,15 +52,18 @@ func (a *Association) Receive(packet []byte, deliver func(message []byte)) {
 	for kind, value := range iterateElements(packet[min(commonHeaderSize, len(packet)):]) {
 		switch chunkType := kind >> 8; chunkType {
 		case chunkData:
+			a.isEstablished = true
 			a.receiveData(byte(kind), value, deliver)
 		case chunkSack:
-			a.receiveSack(value)
+			a.needsForward = a.sender.receiveSack(value) || a.needsForward
 		case chunkForwardTSN:
 			a.receiveTSN(value)
 		case chunkInit, chunkInitAck:
 			a.receiveInit(value, chunkType == chunkInitAck)
 		case chunkCookieEcho:
 			a.needsCookieAck = true
+		case chunkCookieAck:
+			a.isEstablished = true
 		case chunkHeartbeat:
 			a.heartbeat = cloneEcho(value)
 		case chunkAbort, chunkShutdown, chunkReconfig:
@@ -101,7 +101,7 @@ func (a *Association) receiveInit(value []byte, isAck bool) {
 
 // receiveTSN takes the TSN at the start of a DATA or FORWARD TSN chunk.
 func (a *Association) receiveTSN(value []byte) {
-	if len(value) < 4 {
+	if len(value) < tsnSize {
 		return
 	}
 	if tsn := binary.BigEndian.Uint32(value); isAfter(tsn, a.receivedTSN) {
@@ -133,35 +133,16 @@ func (a *Association) receiveData(flags byte, value []byte, deliver func([]byte)
 	}
 }
 
-// receiveSack abandons the TSNs in the peer's gaps, which it would otherwise report forever. They were sent a round
-// trip ago, so a reordered packet is not cut off.
-func (a *Association) receiveSack(value []byte) {
-	if len(value) < sackHeaderSize {
-		return
-	}
-	gapCount := int(binary.BigEndian.Uint16(value[8:]))
-	end := sackHeaderSize + 4*gapCount
-	if gapCount == 0 || len(value) < end {
-		return
-	}
-	highestTSN := binary.BigEndian.Uint32(value) + uint32(binary.BigEndian.Uint16(value[end-2:]))
-	if count := highestTSN - firstTSN + 1; !isAfter(a.forwardedCount+forwardInterval, count) && !isAfter(count, a.sentCount) {
-		a.forwardedCount = count
-		a.needsForward = true
-	}
-}
-
 // AppendData appends the packet that carries message.
 func (a *Association) AppendData(buffer, message []byte) []byte {
-	var header [dataHeaderSize]byte // Stream 0, and no sequence number.
-	binary.BigEndian.PutUint32(header[:], firstTSN+a.sentCount)
-	binary.BigEndian.PutUint32(header[8:], payloadTypeBinary)
-	a.sentCount++
 	start := len(buffer)
-	buffer = appendElement(appendCommonHeader(buffer, a.peerTag), chunkData<<8|flagUnordered|flagBeginning|flagEnd, header[:], message)
+	buffer = a.sender.appendChunks(appendCommonHeader(buffer, a.peerTag), message)
 	setChecksum(buffer[start:])
 	return buffer
 }
+
+// IsEstablished reports whether the peer has shown that its end is ready for data.
+func (a *Association) IsEstablished() bool { return a.isEstablished }
 
 // HasReply reports whether AppendReply has a packet.
 func (a *Association) HasReply() bool {
@@ -201,8 +182,7 @@ func (a *Association) appendAcknowledgements(buffer []byte) []byte {
 		buffer = appendChunk(buffer, chunkSack, value[:])
 	}
 	if a.needsForward {
-		binary.BigEndian.PutUint32(value[:], firstTSN+a.forwardedCount-1)
-		buffer = appendChunk(buffer, chunkForwardTSN, value[:4])
+		buffer = appendForwardTSN(buffer, a.sender.forwardedTSN)
 	}
 	a.needsSack, a.needsForward = false, false
 	return buffer

@@ -43,12 +43,13 @@ const (
 	dataHeaderSize = 12
 	initHeaderSize = 16
 	sackHeaderSize = 12
+	tsnSize        = 4
 
 	// payloadTypeBinary marks a binary message of a data channel (RFC 8831, section 8).
 	payloadTypeBinary = 53
 
 	// DataOverhead is what AppendData adds to a message, at most.
-	DataOverhead = commonHeaderSize + elementHeaderSize + dataHeaderSize + 3
+	DataOverhead = commonHeaderSize + 2*elementHeaderSize + tsnSize + dataHeaderSize + 3
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -78,6 +79,13 @@ func appendElement(buffer []byte, kind uint16, header, value []byte) []byte {
 
 func appendChunk(buffer []byte, chunkType byte, value []byte) []byte {
 	return appendElement(buffer, uint16(chunkType)<<8, nil, value)
+}
+
+// appendForwardTSN abandons every TSN up to tsn.
+func appendForwardTSN(buffer []byte, tsn uint32) []byte {
+	var value [tsnSize]byte
+	binary.BigEndian.PutUint32(value[:], tsn)
+	return appendChunk(buffer, chunkForwardTSN, value[:])
 }
 
 // appendCommonHeader leaves the checksum to setChecksum.
