@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"log/slog"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/search"
 	"github.com/lumen-archive/lumen/internal/upload"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -23,6 +25,10 @@ var (
 	ErrInvalidCursor = catalog.ErrInvalidCursor
 	// ErrCatalogIncomplete ends a listing that lacks the entries of voters that did not answer. It wraps [ErrTimeout].
 	ErrCatalogIncomplete = catalog.ErrIncomplete
+	// ErrInvalidQuery means that a [SearchQuery] is beyond its limits, or has a malformed After.
+	ErrInvalidQuery = search.ErrInvalidQuery
+	// ErrSearchIncomplete accompanies a [SearchPage] that may lack results. It wraps [ErrTimeout].
+	ErrSearchIncomplete = search.ErrIncomplete
 )
 
 // CatalogEntry has the Publisher, Name, Edition, CID, Size and Metadata of an upload, the time at which it was
@@ -199,3 +205,55 @@ func (c *Client) newPublication(name string, publisher *Publisher, metadata map[
 	_, err = catalog.NewEntry(publisher, name)
 	return publication, err
 }
+
+// SearchQuery has the Text to search for, of up to 512 bytes and 64 words. An empty one selects all works, the latest first.
+// Limit is the most results of a page: up to 1,000, and 50 if zero. After is the Next of the previous page.
+type SearchQuery = search.Query
+
+// SearchPage has Results, the best first. Next is empty on the last page. Gaps says why results may be missing.
+type SearchPage = search.Page
+
+// SearchResult is a work or, if Path is set, one of its files, with its Size. Publisher, Name, Edition, CID, Metadata,
+// PublishedAt and IsRevoked are those of the work's [CatalogEntry]. PathBase64 is set if Path is not UTF-8.
+type SearchResult = search.Result
+
+// SearchIndexOptions configures [Client.OpenSearchIndex]. The zero value is ready to use.
+type SearchIndexOptions struct {
+	// MaxPublisherSize bounds the bytes of one publisher's paths and words, before compression. Zero is 4 GiB.
+	MaxPublisherSize int64
+	// OnProgress, if set, is called concurrently with each number of files that have been added.
+	OnProgress func(fileCount int)
+	// Logger receives the failures of updates. Nil discards them.
+	Logger *slog.Logger
+}
+
+// SearchIndex is a full-text index of the catalog's metadata, names and paths. It is safe for concurrent use.
+type SearchIndex struct {
+	index  *search.Index
+	client *Client
+}
+
+// OpenSearchIndex keeps an index in directory, which it creates if necessary. Processes and networks can share a
+// directory, and a damaged or deleted index is rebuilt. Close it before the client.
+func (c *Client) OpenSearchIndex(directory string, options SearchIndexOptions) (*SearchIndex, error) {
+	index, err := search.Open(search.Config{
+		Directory: directory, Network: c.network.ID, Catalog: c.getCatalog(), Resolver: c.resolver, ReadRevocations: c.backend.ReadRevocationSet,
+		MaxPublisherSize: options.MaxPublisherSize, OnProgress: options.OnProgress, Logger: options.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &SearchIndex{index: index, client: c}, nil
+}
+
+// Search returns the works and files that have each word of the query, except void and taken-down ones. It first updates the
+// index, unless [SearchIndex.Follow] does that. With [ErrSearchIncomplete], the page has the results that are known.
+func (x *SearchIndex) Search(ctx context.Context, query SearchQuery) (SearchPage, error) {
+	return x.index.Search(ctx, query, search.Filter{Resolver: x.client.resolver})
+}
+
+// Follow keeps the index current in the background until Close, so that a search does not wait for the catalog.
+func (x *SearchIndex) Follow() { x.index.Follow() }
+
+// Close releases the index's file.
+func (x *SearchIndex) Close() error { return x.index.Close() }

@@ -24,6 +24,10 @@ type GatewayOptions struct {
 	Denylist *Denylist
 	// DiskCache, if set, keeps what the gateway fetches, also across restarts.
 	DiskCache *DiskCache
+	// SearchIndex, if set, answers searches, and starts to follow the catalog. Without it, they match only names.
+	SearchIndex *SearchIndex
+	// Title is the archive's name on the gateway's pages. Empty is "Lumen archive".
+	Title string
 	// Logger receives failures and, at the debug level, every request. Nil discards them.
 	Logger *slog.Logger
 }
@@ -48,7 +52,7 @@ func (c *DiskCache) Close() error { return c.cache.Close() }
 // It is valid until the client closes.
 func (c *Client) NewGateway(options GatewayOptions) http.Handler {
 	config := gateway.Config{
-		Resolver: c.resolver, Catalog: c.getCatalog(), Domain: options.Domain,
+		Resolver: c.resolver, Catalog: c.getCatalog(), Domain: options.Domain, Title: options.Title,
 		MaxRequests: options.MaxRequests, MaxClientRequests: options.MaxClientRequests, Logger: options.Logger,
 	}
 	if options.Denylist != nil {
@@ -56,6 +60,10 @@ func (c *Client) NewGateway(options GatewayOptions) http.Handler {
 	}
 	if options.DiskCache != nil {
 		config.Resolver = config.Resolver.WithDiskCache(options.DiskCache.cache)
+	}
+	if options.SearchIndex != nil {
+		options.SearchIndex.Follow()
+		config.Index = options.SearchIndex.index
 	}
 	return gateway.New(config)
 }

@@ -2,6 +2,7 @@ package clienttest
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"net/http/httptest"
 	"os"
@@ -67,4 +68,8 @@ func TestRcloneGetsNoSizeForALargeFileThatChanged(t *testing.T) {
 	if output := runProgram(t, "rclone", "lsf", "--quiet", "--format", "sp", "--http-url", url, ":http:"); output != "-1;a\n" {
 		t.Errorf("listed %q, expected size -1", output)
 	}
+}
+
+func (editionCatalog) ListEditions(context.Context, string, string) ([]catalog.Entry, error) {
+	return nil, errors.ErrUnsupported
 }

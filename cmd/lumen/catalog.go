@@ -21,6 +21,7 @@ import (
 
 // catalogCommands are a part of commandLine.
 type catalogCommands struct {
+	Search   searchCommand   `cmd:"" group:"Catalog" help:"Find works by their metadata or name, and files by their path."`
 	Catalog  catalogCommand  `cmd:"" group:"Catalog" help:"List, search, add to and check the catalog of uploads."`
 	Resolve  resolveCommand  `cmd:"" group:"Catalog" help:"Print the CID of a name's latest edition."`
 	Takedown takedownCommand `cmd:"" group:"Catalog" help:"Stop the network from serving a file or directory, or undo that."`

@@ -25,6 +25,9 @@ type gatewayCommand struct {
 	Memory            byteSize      `default:"512MiB" placeholder:"SIZE" help:"Memory for the cache and for all downloads' read-ahead (default: ${default})."`
 	CacheDirectory    string        `name:"cache-dir" type:"path" placeholder:"DIR" help:"Also cache content in this directory, across restarts."`
 	CacheSize         byteSize      `default:"10GiB" placeholder:"SIZE" help:"The most that --cache-dir holds (default: ${default})."`
+	Title             string        `default:"Lumen archive" placeholder:"TEXT" help:"The archive's name on the gateway's pages (default: ${default})."`
+	Index             bool          `negatable:"" default:"true" help:"Keep a search index in --index-dir; without one, searches match only names (default: true)."`
+	indexFlags
 	denylistFlag
 	fetchFlags
 }
@@ -105,12 +108,20 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 		debug.SetGCPercent(gatewayGCPercent)
 	}
 	logger := c.newLogger(cmd.LogLevel)
-	options := lumen.GatewayOptions{Domain: cmd.Domain, MaxRequests: cmd.getMaxRequests(), MaxClientRequests: cmd.MaxClientRequests, Logger: logger}
+	options := lumen.GatewayOptions{Domain: cmd.Domain, Title: cmd.Title, MaxRequests: cmd.getMaxRequests(), MaxClientRequests: cmd.MaxClientRequests, Logger: logger}
 	if cmd.CacheDirectory != "" {
 		if options.DiskCache, err = lumen.OpenDiskCache(cmd.CacheDirectory, int64(cmd.CacheSize), logger); err != nil {
 			return err
 		}
 		defer options.DiskCache.Close()
+	}
+	if cmd.Index {
+		// Downloads need no index, so a read-only or full disk does not stop the gateway.
+		if options.SearchIndex, err = cmd.openIndex(client, logger, nil); err != nil {
+			logger.Error("searches will match only names; set --index-dir or --no-index", "error", err)
+		} else {
+			defer options.SearchIndex.Close()
+		}
 	}
 	closeDenylist, err := cmd.applyDenylist(client, logger, func(denylist *lumen.Denylist) { options.Denylist = denylist })
 	if err != nil {

@@ -25,6 +25,7 @@ func getDefaultPaths() kong.Vars {
 		"default_state_dir":      filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "nodes"),
 		"default_peer_dir":       filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "peers"),
 		"default_receipt_dir":    filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "receipts"),
+		"default_index_dir":      filepath.Join(getUserDirectory("XDG_STATE_HOME", ".local/state"), "search"),
 	}
 }
 

@@ -38,6 +38,7 @@ type Backend interface {
 	CheckChunk(context.Context, chunk.Key) (repair.Health, error)
 	RepairChunk(context.Context, chunk.Key) (repair.Health, error)
 	PublishRevocations(ctx context.Context, signed []byte) error
+	ReadRevocationSet(context.Context) (*identity.RevocationSet, error)
 }
 
 // NewPublicClient returns a *lumen.Client that uses backend. Package lumen sets it, so that the tests of this

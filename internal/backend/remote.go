@@ -107,12 +107,17 @@ func (b Remote) HasRevocations(ctx context.Context, network *identity.Network) b
 	if len(network.Revocations) == 0 || bytes.Equal(network.Revocations, b.Network.Revocations) {
 		return true
 	}
+	known, err := b.ReadRevocationSet(ctx)
+	return err == nil && len(identity.NewAuthorizer(network).GetRevocationSet().ListKeysAbsentFrom(known)) == 0
+}
+
+// ReadRevocationSet returns the revocations that the node enforces.
+func (b Remote) ReadRevocationSet(ctx context.Context) (*identity.RevocationSet, error) {
 	encoded, err := Call[[]byte](ctx, b.Client, methodRevocationSet, nil, nil)
 	if err != nil {
-		return false
+		return nil, err
 	}
-	known, err := network.DecodeRevocationSet(encoded)
-	return err == nil && len(identity.NewAuthorizer(network).GetRevocationSet().ListKeysAbsentFrom(known)) == 0
+	return b.Network.DecodeRevocationSet(encoded)
 }
 
 // SaveChunk signs in this process, so the node never sees the publisher's private key.

@@ -56,9 +56,20 @@ func findCutoff(revocations *identity.RevocationSet, signer identity.PublicKey, 
 
 // applyRevocations sets IsRevoked and IsVoid. The root key attests an edition by naming it, or a later one, in a cutoff.
 func (s *statement) applyRevocations(revocations *identity.RevocationSet) (isAttested bool) {
-	signer := s.authorization.GetPublisher()
-	lastEdition, hasCutoff := findCutoff(revocations, signer, s.Name)
-	s.IsRevoked = revocations.Contains(signer)
-	s.IsVoid = hasCutoff && (s.Name == "" || s.Edition > lastEdition)
-	return hasCutoff && !s.IsVoid
+	return s.applyCutoffs(revocations, s.authorization.GetPublisher()) && !s.IsVoid
+}
+
+// WithRevocations returns e with the IsRevoked and IsVoid that a listing under revocations would give it.
+func (e Entry) WithRevocations(revocations *identity.RevocationSet) Entry {
+	if signer, err := identity.ParsePublicKey(e.PublicKey); err == nil { // An anonymous entry has no key.
+		e.applyCutoffs(revocations, signer)
+	}
+	return e
+}
+
+func (e *Entry) applyCutoffs(revocations *identity.RevocationSet, signer identity.PublicKey) (hasCutoff bool) {
+	lastEdition, hasCutoff := findCutoff(revocations, signer, e.Name)
+	e.IsRevoked = revocations.Contains(signer)
+	e.IsVoid = hasCutoff && (e.Name == "" || e.Edition > lastEdition)
+	return hasCutoff
 }

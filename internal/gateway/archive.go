@@ -35,7 +35,7 @@ func (g *gateway) serveArchive(w *response, r *http.Request, t target, directory
 	}
 	name := cmp.Or(directory.Name, t.root.String())
 	w.Header().Set("Content-Type", "application/x-tar")
-	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name + ".tar"}))
+	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": cmp.Or(directory.Name, t.entry.Name, name) + ".tar"}))
 	return sendGenerated(w, r, func(output io.Writer) error {
 		archive := tar.NewWriter(output)
 		add := func(item files.Item) error {

@@ -17,6 +17,7 @@ import (
 
 // editionCatalog has one name, whose latest edition is the last of roots.
 type editionCatalog struct {
+	Catalog
 	roots   []manifest.CID
 	listErr error
 }
@@ -129,7 +130,7 @@ func TestWgetCannotResumeAListingOfAChangedName(t *testing.T) {
 func TestIndexPageCannotResumeTheListingOfAnotherEdition(t *testing.T) {
 	store, names := new(filestest.Store), new(editionCatalog)
 	names.publishTree(t, store, map[string]string{"file": "1"})
-	names.publishTree(t, store, map[string]string{indexName: "<p>page"})
+	names.publishTree(t, store, map[string]string{"index.html": "<p>page"})
 	handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: names})
 	response := sendRequest(handler, http.MethodGet, "/lumen/test/site/", "User-Agent", "curl/8", "Range", "bytes=2-")
 	if response.Code != http.StatusPreconditionRequired {

@@ -13,6 +13,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/search"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
@@ -47,8 +48,10 @@ func describeError(err error) failure {
 	case errors.Is(err, manifest.ErrInvalidCID):
 		return failure{Status: http.StatusBadRequest, Cause: "This is not a valid CID.",
 			NextStep: "A CID has 59 characters, and starts with bafkr4i or bafyr4i. Check that it was copied whole."}
+	case errors.Is(err, search.ErrInvalidQuery):
+		return failure{Status: http.StatusBadRequest, Cause: "This is not a valid search.", NextStep: "Use fewer words, and start at the first page."}
 	case errors.Is(err, catalog.ErrInvalidName):
-		return failure{Status: http.StatusBadRequest, Cause: "This is not a valid name or search text.", NextStep: "Check its spelling and its length."}
+		return failure{Status: http.StatusBadRequest, Cause: "This is not a valid name.", NextStep: "Check its spelling and its length."}
 	case errors.Is(err, errAmbiguousHost):
 		return failure{Status: http.StatusBadRequest, Cause: "This host stands for names of several publishers.",
 			NextStep: "Open /lumen/PUBLISHER/NAME/ on the gateway, or the site of the CID."}
@@ -118,7 +121,7 @@ func (g *gateway) sendError(w *response, r *http.Request, err error) {
 	}
 	// Either write fails only if the client is gone.
 	if prefersMediaType(r, "text/html", "text/plain") {
-		_ = g.sendPage(w, r, "error", map[string]any{"Failure": f, "Title": http.StatusText(f.Status), "Form": g.buildForm(r)})
+		_ = g.sendPage(w, r, "error", map[string]any{"Failure": f, "StatusText": http.StatusText(f.Status), "Layout": g.buildErrorLayout(r)})
 		return
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")

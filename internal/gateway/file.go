@@ -124,7 +124,7 @@ var headBuffers = sync.Pool{New: func() any { return new([headSize]byte) }}
 
 // describeContent sets the headers that follow from the file's name and, where that does not decide, its first bytes.
 func (g *gateway) describeContent(w *response, r *http.Request, t target, item files.Item, reader *files.Reader, ranges []media.Range) (err error) {
-	name, size := cmp.Or(getParameter(r, "filename"), t.path), item.Content.Size
+	name, size := cmp.Or(getParameter(r, "filename"), t.path, getFileName(t.entry.Name)), item.Content.Size
 	if !needsHead(media.FindType(name)) || size == 0 {
 		describeFile(w.Header(), r, t, name, nil, false)
 		return nil
@@ -193,7 +193,7 @@ func describeFile(header http.Header, r *http.Request, t target, name string, he
 		return
 	}
 	if name == "" {
-		name = t.root.String() + media.FindExtension(mediaType)
+		name = cmp.Or(t.entry.Name, t.root.String()) + media.FindExtension(mediaType)
 	}
 	header.Set("Content-Disposition", mime.FormatMediaType(disposition, map[string]string{"filename": path.Base(name)}))
 }

@@ -18,17 +18,25 @@ import (
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/search"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // DefaultMaxClientRequests applies if Config.MaxClientRequests is zero.
 const DefaultMaxClientRequests = 32
 
+// DefaultTitle applies if Config.Title is empty.
+const DefaultTitle = "Lumen archive"
+
 // Config holds the parameters of New.
 type Config struct {
 	Resolver *files.Resolver
 	// Catalog may be nil, which leaves out names and the listing of the front page.
 	Catalog Catalog
+	// Index, if set, answers searches in place of Catalog, which matches only names. It has to follow the catalog.
+	Index *search.Index
+	// Title is the archive's name on the gateway's pages.
+	Title string
 	// IsDenied, if set, refuses a path of a CID or of a name, even if Resolver does not know its bytes to be blocked.
 	IsDenied func(catalog.Reference) bool
 	// Domain serves each tree at CID.lumen.Domain, as is always done for localhost.
@@ -46,12 +54,15 @@ type gateway struct {
 	admission, probeAdmission *admission
 	retries                   retrySchedule
 	isDenied                  func(catalog.Reference) bool
-	domain                    string
+	domain, title             string
+	hasWebClient              bool
 	logger                    *slog.Logger
 
 	catalog     Catalog
 	names       *sharedCalls[chunk.Key, catalog.Entry]
-	listings    *sharedCalls[wire.CatalogFilter, *catalogSection]
+	editions    *sharedCalls[chunk.Key, []catalog.Entry]
+	index       *search.Index
+	listings    *sharedCalls[wire.CatalogFilter, search.Page]
 	searchSlots *semaphore.Weighted
 }
 
@@ -60,6 +71,8 @@ func New(config Config) http.Handler {
 	memoryLimit, clientLimit := config.Resolver.GetMemoryLimit(), cmp.Or(config.MaxClientRequests, DefaultMaxClientRequests)
 	g := &gateway{
 		resolver:       config.Resolver,
+		index:          config.Index,
+		title:          cmp.Or(config.Title, DefaultTitle),
 		isDenied:       config.IsDenied,
 		admission:      newAdmission(config.MaxRequests, clientLimit, memoryLimit),
 		probeAdmission: newAdmission(probeLimitFactor*config.MaxRequests, probeLimitFactor*clientLimit, memoryLimit),
@@ -72,6 +85,8 @@ func New(config Config) http.Handler {
 	paths := http.NewServeMux()
 	paths.Handle("GET /{$}", g.adapt(g.serveHome))
 	paths.Handle("GET /", g.adapt(func(*response, *http.Request) error { return errUnknownURL }))
+	paths.Handle("GET /"+workSegment+"/{cid}", g.adapt(g.serveWork))
+	paths.Handle("GET /"+workSegment+"/{cid}/{path...}", g.adapt(g.serveWork))
 	paths.HandleFunc("OPTIONS /", servePreflight)
 	for _, view := range []view{pathView, mirrorView} {
 		paths.Handle("GET /"+string(view)+"/{cid}", g.handleContent(view))

@@ -15,7 +15,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
@@ -25,7 +24,6 @@ import (
 )
 
 const (
-	indexName          = "index.html"
 	maxBreadcrumbCount = 32
 	// A listing resolves linkConcurrency symbolic links at a time, among the next rowBatchSize entries.
 	rowBatchSize, linkConcurrency = 512, 64
@@ -42,13 +40,11 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directo
 	}
 	isJSON := strings.EqualFold(getParameter(r, "format"), "json")
 	if t.view != mirrorView && !hasFlag(r, "list") && !isJSON {
-		index := t
-		index.path = path.Join(directory.Path(), indexName)
-		item, err := g.resolver.Stat(r.Context(), t.root, index.path)
-		if err == nil && !item.IsDirectory() {
+		index, item, err := g.findIndexPage(r.Context(), t, directory)
+		if err == nil {
 			return g.serveFile(w, r, index, item)
 		}
-		if err != nil && !errors.Is(err, files.ErrPathNotFound) {
+		if !errors.Is(err, files.ErrPathNotFound) {
 			return err
 		}
 	}
@@ -94,10 +90,24 @@ func (g *gateway) serveDirectory(w *response, r *http.Request, t target, directo
 	})
 }
 
+// findIndexPage returns files.ErrPathNotFound if directory has none.
+func (g *gateway) findIndexPage(ctx context.Context, t target, directory files.Item) (index target, _ files.Item, _ error) {
+	for _, name := range []string{"index.html", "index.htm"} {
+		t.path = path.Join(directory.Path(), name)
+		if item, err := g.resolver.Stat(ctx, t.root, t.path); !errors.Is(err, files.ErrPathNotFound) && !item.IsDirectory() {
+			return t, item, err
+		}
+	}
+	return target{}, files.Item{}, files.ErrPathNotFound
+}
+
 type anchor struct{ Name, URL string }
 
 type listingHeading struct {
-	Path, Summary, SiteURL string
+	layout
+	Heading, Summary, SiteURL, WorkURL string
+	// OffersList means that a link to a subdirectory can lead to its index page.
+	OffersList bool
 	// Query is added to the links to directories.
 	Query   string
 	Parents []anchor
@@ -105,12 +115,18 @@ type listingHeading struct {
 }
 
 func (g *gateway) buildHeading(r *http.Request, t target, directory files.Item) (listingHeading, error) {
-	heading := listingHeading{Path: formatName(t.path), Name: t.root.String()}
+	heading := listingHeading{layout: g.buildLayout(r), Heading: "Index of /" + formatName(t.path), Name: t.root.String()}
+	heading.WorkURL = heading.HomeURL + t.formatWorkURL()
+	heading.WebClientURL = g.formatWebClientURL(r, t)
+	if t.name != "" {
+		heading.Name = t.publisher + "/" + t.name
+		heading.Heading = formatName(path.Join(heading.Name, t.path))
+	}
 	if hasFlag(r, "list") {
 		heading.Query = "?list"
 	}
-	if suffix := g.findSiteSuffix(r); suffix != "" && t.view != siteView {
-		heading.SiteURL = (&url.URL{Host: t.root.String() + suffix, Path: "/" + t.path}).String()
+	if t.view != siteView {
+		heading.SiteURL = g.formatSiteURL(r, t.root, t.path)
 	}
 	names := strings.FieldsFunc(t.path, func(character rune) bool { return character == '/' })
 	for index, name := range names {
@@ -132,8 +148,9 @@ func (g *gateway) buildHeading(r *http.Request, t target, directory files.Item) 
 			size += item.Content.Size
 		}
 	}
+	heading.OffersList = directoryCount > 0 && heading.Query == "" && t.view != mirrorView
 	heading.Summary = fmt.Sprintf("%s, and %s of %s", english.Plural(int(directoryCount), "directory", "directories"),
-		english.Plural(int(fileCount), "file", ""), humanize.IBytes(uint64(size)))
+		english.Plural(int(fileCount), "file", ""), formatSize(size))
 	return heading, nil
 }
 
@@ -225,7 +242,7 @@ func (g *gateway) buildRow(ctx context.Context, root manifest.CID, item files.It
 			entry.URL = ""
 		}
 	} else if !item.IsDirectory() {
-		detail = humanize.IBytes(uint64(item.Content.Size))
+		detail = formatSize(item.Content.Size)
 	}
 	if item.IsDirectory() && entry.URL != "" {
 		entry.Name += "/"

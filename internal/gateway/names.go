@@ -45,7 +45,7 @@ func (g *gateway) resolveTarget(w *response, r *http.Request, view view, referen
 		entry, err := g.resolveName(r.Context(), reference.Publisher, reference.Name)
 		if err == nil {
 			found = append(found, target{
-				view: view, root: entry.CID, path: reference.Path, publisher: reference.Publisher, name: reference.Name, entryName: entry.Name,
+				view: view, root: entry.CID, path: reference.Path, publisher: reference.Publisher, name: reference.Name, entry: entry,
 			})
 		} else if !errors.Is(err, download.ErrNotFound) {
 			return target{}, err

@@ -7,8 +7,9 @@ import (
 	"io"
 	"net/http"
 	"path"
-	"strings"
 	"sync"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/lumen-archive/lumen/internal/link"
 )
@@ -36,24 +37,29 @@ func (g *gateway) sendPage(w *response, r *http.Request, name string, data any) 
 	return sendGenerated(w, r, func(output io.Writer) error { return getPages().ExecuteTemplate(output, name, data) })
 }
 
-// form leads to a CID.
-type form struct {
-	Action, Text string
-	HasSites     bool
+// layout is what every page shows.
+type layout struct {
+	// Text fills the box.
+	Title, HomeURL, Text string
+	// OffersSite adds a second button to the box.
+	HasSites, OffersSite bool
+	HasWebClient         bool
+	WebClientURL         string
 }
 
-func (g *gateway) buildForm(r *http.Request) form {
-	text := r.URL.Query().Get("cid")
+func (g *gateway) buildLayout(r *http.Request) layout {
+	return layout{Title: g.title, HomeURL: g.formatHomeURL(r), HasSites: g.findSiteSuffix(r) != "", HasWebClient: g.hasWebClient}
+}
+
+// buildErrorLayout fills the box with what r has asked for, so that the reader can correct it.
+func (g *gateway) buildErrorLayout(r *http.Request) layout {
+	page := g.buildLayout(r)
+	page.OffersSite = page.HasSites
+	page.Text = cmp.Or(getParameter(r, "cid"), getParameter(r, "q"))
 	if label, _, isSite := g.splitSiteHost(r.Host); isSite || r.PathValue("cid") != "" {
-		text = path.Join(cmp.Or(r.PathValue("cid"), label), r.PathValue("path"))
+		page.Text = path.Join(cmp.Or(r.PathValue("cid"), label), r.PathValue("path"))
 	}
-	return form{Action: g.formatHomeURL(r), Text: text, HasSites: g.findSiteSuffix(r) != ""}
+	return page
 }
 
-func (g *gateway) serveHome(w *response, r *http.Request) error {
-	text := r.URL.Query().Get("cid")
-	if strings.TrimSpace(text) == "" {
-		return g.serveCatalog(w, r)
-	}
-	return g.redirectToLink(w, r, text)
-}
+func formatSize(size int64) string { return humanize.IBytes(uint64(size)) }

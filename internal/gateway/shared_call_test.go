@@ -10,11 +10,17 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/search"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // slowCatalog takes 2 s for each call. Its entries have the number of the call for their edition.
-type slowCatalog struct{ callCount atomic.Uint64 }
+type slowCatalog struct {
+	Catalog
+	callCount atomic.Uint64
+}
 
 func (c *slowCatalog) Resolve(_ context.Context, _, name string) (catalog.Entry, error) {
 	entry := catalog.Entry{Name: name, Edition: c.callCount.Add(1)}
@@ -27,7 +33,7 @@ func (c *slowCatalog) List(ctx context.Context, _ wire.CatalogFilter) iter.Seq2[
 }
 
 func newSlowGateway() *gateway {
-	g := new(gateway)
+	g := &gateway{resolver: files.NewResolver(new(filestest.Store), 0)}
 	g.setCatalog(new(slowCatalog))
 	return g
 }
@@ -58,8 +64,8 @@ func TestEveryFrontPageHasEntriesUnderLoad(t *testing.T) {
 		var requests sync.WaitGroup
 		for range 100 {
 			requests.Go(func() {
-				if section := g.listCatalog(t.Context(), wire.CatalogFilter{}); len(section.Rows) != 1 || section.IsIncomplete {
-					t.Errorf("the front page has %+v, expected one entry", section)
+				if page, err := g.searchCatalog(t.Context(), search.Query{}); err != nil || len(page.Results) != 1 || page.Gaps != (search.Gaps{}) {
+					t.Errorf("the front page has %+v, %v; expected one entry", page, err)
 				}
 			})
 			time.Sleep(100 * time.Millisecond)

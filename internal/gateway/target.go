@@ -30,8 +30,9 @@ type target struct {
 	view view
 	root manifest.CID
 	path string
-	// publisher and name are set if root is an edition of a name. name is as in the URL, and entryName lacks its @EDITION.
-	publisher, name, entryName string
+	// publisher and name are set if root is an edition of a name. name is as in the URL, and that of entry lacks its @EDITION.
+	publisher, name string
+	entry           catalog.Entry
 }
 
 // checkPaths returns takedown.ErrBlocked if Config.IsDenied refuses any of paths below the root of t.
@@ -40,7 +41,7 @@ func (g *gateway) checkPaths(t target, paths ...string) error {
 		isNameDenied := func(name string) bool {
 			return name != "" && g.isDenied(catalog.Reference{Publisher: t.publisher, Name: name, Path: itemPath})
 		}
-		return g.isDenied(catalog.Reference{CID: t.root, Path: itemPath}) || isNameDenied(t.name) || isNameDenied(t.entryName)
+		return g.isDenied(catalog.Reference{CID: t.root, Path: itemPath}) || isNameDenied(t.name) || isNameDenied(t.entry.Name)
 	}
 	if g.isDenied != nil && slices.ContainsFunc(paths, isDenied) {
 		return takedown.ErrBlocked

@@ -102,3 +102,8 @@ func (n *Node) writeRevocations(set *identity.RevocationSet) error {
 
 // GetRevocationSet returns the revocations that the node enforces.
 func (n *Node) GetRevocationSet() *identity.RevocationSet { return n.authorizer.GetRevocationSet() }
+
+// ReadRevocationSet is GetRevocationSet with the signature that a node in another process needs.
+func (n *Node) ReadRevocationSet(context.Context) (*identity.RevocationSet, error) {
+	return n.GetRevocationSet(), nil
+}
