@@ -77,7 +77,7 @@ func (s *Service) determineReachability(ctx context.Context, helper wire.Contact
 	s.configureLANBroadcast()
 	if isTranslated && s.PortMapping && !s.Advertise.IsValid() && s.mapper == nil && s.isStorageNode() && !s.Endpoint.UsesCarriers() {
 		s.mapper = portmap.Start(portmap.Config{
-			Listen: s.Conn.LocalAddress(), Observed: s.observed.Addr(), Bootstrap: s.Network.Bootstrap, Random: s.Random, Logger: s.Logger,
+			Listen: s.Conn.LocalAddress(), HasTCP: s.HasTCP, Observed: s.observed.Addr(), Bootstrap: s.Network.Bootstrap, Random: s.Random, Logger: s.Logger,
 			OnChange: func(external netip.AddrPort) {
 				s.mappedPort.Store(uint32(external.Port()))
 				s.requestRejoin()

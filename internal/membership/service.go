@@ -51,6 +51,8 @@ type Config struct {
 	// Advertise is the public address, if the operator states it.
 	Advertise   netip.AddrPort
 	PortMapping bool
+	// HasTCP is portmap.Config.HasTCP.
+	HasTCP bool
 	// FS and Directory are where peers are remembered. A client may have no Directory.
 	FS        disk.FS
 	Directory string

@@ -205,7 +205,7 @@ func (s *tableSync) run(ctx context.Context, partnerIndex int) {
 			if request.Cursor != 0 && s.countPartners() > 1 {
 				request.Known = s.listKnown(knownAge)
 			}
-			request.IsCompact = s.isLeaf()
+			request.IsCompact = s.isLeaf() && s.isCompleteSource(partners[0])
 			reply, recordCount, err := s.pull(ctx, partners[0], request)
 			if err != nil {
 				break
@@ -241,11 +241,27 @@ func (t *deficitTimer) isPersistent(liveCount, partnerLiveCount int, now time.Ti
 
 func isWidePeer(peer routing.Peer) bool { return peer.IsLive() && peer.Version >= 3 }
 
+// needsCarriers reports whether this node dials carriers, or lists contacts to callers that do.
+func (s *tableSync) needsCarriers() bool {
+	record, _ := s.service.Endpoint.Self.GetRecord()
+	return record.Carriers.HasWebRTC() || s.service.Endpoint.UsesCarriers()
+}
+
+// isCompleteSource reports whether the snapshots of source have every field that this node needs. a5fea08 clears the
+// carriers in contacts, and keeps them only in signed records.
+func (s *tableSync) isCompleteSource(source wire.Contact) bool {
+	return source.Carriers.HasWebRTC() || !s.needsCarriers()
+}
+
 // fetchWholeTable takes the table of an always-on node if there is one, to spare home uplinks. That of an earlier
 // release lacks the nodes' spaces.
 func (s *tableSync) fetchWholeTable(ctx context.Context) error {
 	table := s.service.Endpoint.Table
-	sources := table.SampleContacts(1, func(peer routing.Peer) bool { return isWidePeer(peer) && peer.AlwaysOn && peer.Space.IsKnown() })
+	isPreferred := func(peer routing.Peer) bool { return isWidePeer(peer) && s.isCompleteSource(peer.Contact) }
+	sources := table.SampleContacts(1, func(peer routing.Peer) bool { return isPreferred(peer) && peer.AlwaysOn && peer.Space.IsKnown() })
+	if s.needsCarriers() {
+		sources = append(sources, table.SampleContacts(1, isPreferred)...)
+	}
 	sources = append(sources, table.SampleContacts(1, func(peer routing.Peer) bool { return isWidePeer(peer) && peer.AlwaysOn })...)
 	sources = append(sources, table.SampleContacts(1, isWidePeer)...)
 	now, dueAt := int64(time.Since(s.startTime)), s.nextBulkAt.Load()

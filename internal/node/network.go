@@ -50,7 +50,7 @@ func (n *Node) createMembership() {
 	config := &n.config
 	n.membership = membership.New(membership.Config{
 		Endpoint: n.endpoint, Finder: n.finder, Network: config.Network,
-		Conn: config.Conn, Advertise: config.Advertise, PortMapping: config.PortMapping,
+		Conn: config.Conn, Advertise: config.Advertise, PortMapping: config.PortMapping, HasTCP: n.GetCarrierStatus().TCP.IsListening(),
 		FS: config.FS, Directory: cmp.Or(config.DataDirectory, config.PeerDirectory),
 		IsIdle: n.downloader.IsIdle, OnPong: n.observePong, Random: config.newRandom("membership"), Logger: config.Logger,
 	})

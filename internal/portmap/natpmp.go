@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/jackpal/gateway"
@@ -33,12 +34,12 @@ func probeNATPMP(address net.IP) ([]router, error) {
 	return []router{natPMPRouter{client}}, nil
 }
 
-func (r natPMPRouter) addMapping(_ context.Context, internalPort, externalPort uint16) (mapping, error) {
+func (r natPMPRouter) addMapping(_ context.Context, protocol protocol, internalPort, externalPort uint16) (mapping, error) {
 	address, err := r.client.GetExternalAddress()
 	if err != nil {
 		return mapping{}, fmt.Errorf("NAT-PMP: get the external address: %w", err)
 	}
-	result, err := r.client.AddPortMapping("udp", int(internalPort), int(externalPort), int(leaseDuration/time.Second))
+	result, err := r.client.AddPortMapping(strings.ToLower(string(protocol)), int(internalPort), int(externalPort), int(leaseDuration/time.Second))
 	if err != nil {
 		return mapping{}, fmt.Errorf("NAT-PMP: map port %d: %w", externalPort, err)
 	}
@@ -51,7 +52,7 @@ func (r natPMPRouter) addMapping(_ context.Context, internalPort, externalPort u
 	}, nil
 }
 
-func (r natPMPRouter) removeMapping(_ context.Context, internalPort, _ uint16) error {
-	_, err := r.client.AddPortMapping("udp", int(internalPort), 0, 0) // RFC 6886, section 3.4.
+func (r natPMPRouter) removeMapping(_ context.Context, protocol protocol, internalPort, _ uint16) error {
+	_, err := r.client.AddPortMapping(strings.ToLower(string(protocol)), int(internalPort), 0, 0) // RFC 6886, section 3.4.
 	return err
 }

@@ -1,4 +1,4 @@
-// Package portmap asks a home router to forward the node's UDP port, by NAT-PMP or UPnP. It renews
+// Package portmap asks a home router to forward the node's port, by NAT-PMP or UPnP. It renews
 // the mapping, restores it after a router restart, and removes it on Close.
 package portmap
 
@@ -40,6 +40,9 @@ const (
 type Config struct {
 	// Listen is the local address of the node's socket.
 	Listen netip.AddrPort
+	// HasTCP says that the node itself listens on TCP at Listen. That port is then mapped too, if the router grants
+	// the external number of the UDP port.
+	HasTCP bool
 	// Observed is the node's address as a peer reports it.
 	Observed  netip.Addr
 	Bootstrap []identity.BootstrapPeer
@@ -51,11 +54,19 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// protocol is that of a mapping, as UPnP names it.
+type protocol string
+
+const (
+	protocolUDP protocol = "UDP"
+	protocolTCP protocol = "TCP"
+)
+
 // router is one protocol of one router.
 type router interface {
 	// addMapping creates or renews a mapping. The router may grant another port or lease.
-	addMapping(ctx context.Context, internalPort, externalPort uint16) (mapping, error)
-	removeMapping(ctx context.Context, internalPort, externalPort uint16) error
+	addMapping(ctx context.Context, protocol protocol, internalPort, externalPort uint16) (mapping, error)
+	removeMapping(ctx context.Context, protocol protocol, internalPort, externalPort uint16) error
 }
 
 type mapping struct {
@@ -77,6 +88,8 @@ type Mapper struct {
 	// The goroutine that runs maintain owns the fields below.
 	router   router // Nil without a mapping.
 	external netip.AddrPort
+	// tcpExternal is the latest TCP mapping that a router has granted.
+	tcpExternal netip.AddrPort
 }
 
 // Start returns at once. It returns nil, and sends nothing, unless the node is behind an IPv4 NAT
@@ -119,6 +132,9 @@ func (m *Mapper) maintain(ctx context.Context) {
 			delay, retryInterval = retryInterval, min(2*retryInterval, maxRetryInterval)
 		} else {
 			retryInterval = minRetryInterval
+			if m.config.HasTCP && ctx.Err() == nil {
+				m.refreshTCP()
+			}
 		}
 		select {
 		case <-ctx.Done():
@@ -126,7 +142,10 @@ func (m *Mapper) maintain(ctx context.Context) {
 		}
 	}
 	if m.router != nil {
-		m.remove(m.router, m.external)
+		m.remove(m.router, protocolUDP, m.external)
+	}
+	if m.router != nil && m.tcpExternal == m.external {
+		m.remove(m.router, protocolTCP, m.external)
 	}
 }
 
@@ -179,23 +198,38 @@ func (m *Mapper) create(ctx context.Context, candidate router) (granted mapping,
 func (m *Mapper) request(candidate router, externalPort uint16) (mapping, error) {
 	ctx, cancel := context.WithTimeout(m.requestCtx, mappingTimeout)
 	defer cancel()
-	granted, err := candidate.addMapping(ctx, m.config.Listen.Port(), externalPort)
+	granted, err := candidate.addMapping(ctx, protocolUDP, m.config.Listen.Port(), externalPort)
 	if err != nil {
 		return mapping{}, errors.Join(err, ctx.Err()) // The UPnP client does not wrap its causes.
 	}
 	if !isPublicIPv4(granted.external.Addr()) {
-		m.remove(candidate, granted.external)
+		m.remove(candidate, protocolUDP, granted.external)
 		return mapping{}, fmt.Errorf("%w: its external address is %s", errSecondNAT, granted.external.Addr())
 	}
 	m.setMapping(candidate, granted.external)
 	return granted, nil
 }
 
-func (m *Mapper) remove(owner router, external netip.AddrPort) {
+// refreshTCP follows the UDP mapping, which stays whatever the router answers.
+func (m *Mapper) refreshTCP() {
 	ctx, cancel := context.WithTimeout(m.requestCtx, mappingTimeout)
 	defer cancel()
-	if err := owner.removeMapping(ctx, m.config.Listen.Port(), external.Port()); err != nil {
-		m.config.Logger.Warn("cannot remove the port mapping", "external", external, "error", err)
+	granted, err := m.router.addMapping(ctx, protocolTCP, m.config.Listen.Port(), m.external.Port())
+	switch {
+	case err != nil:
+		m.config.Logger.Debug("no TCP port mapping", "error", err)
+	case granted.external != m.external:
+		m.remove(m.router, protocolTCP, granted.external) // Contacts cannot name another port.
+	default:
+		m.tcpExternal = granted.external
+	}
+}
+
+func (m *Mapper) remove(owner router, protocol protocol, external netip.AddrPort) {
+	ctx, cancel := context.WithTimeout(m.requestCtx, mappingTimeout)
+	defer cancel()
+	if err := owner.removeMapping(ctx, protocol, m.config.Listen.Port(), external.Port()); err != nil {
+		m.config.Logger.Warn("cannot remove the port mapping", "protocol", protocol, "external", external, "error", err)
 	}
 }
 

@@ -31,7 +31,7 @@ type fakeRouter struct {
 	changes        []netip.AddrPort
 }
 
-func (r *fakeRouter) addMapping(_ context.Context, _, port uint16) (mapping, error) {
+func (r *fakeRouter) addMapping(_ context.Context, _ protocol, _, port uint16) (mapping, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isDown || port == r.occupiedPort {
@@ -42,7 +42,7 @@ func (r *fakeRouter) addMapping(_ context.Context, _, port uint16) (mapping, err
 	return mapping{netip.AddrPortFrom(r.address, port), lease}, nil
 }
 
-func (r *fakeRouter) removeMapping(_ context.Context, _, port uint16) error {
+func (r *fakeRouter) removeMapping(_ context.Context, _ protocol, _, port uint16) error {
 	r.update(func() { delete(r.expiries, port) })
 	return nil
 }
@@ -149,8 +149,8 @@ type slowRouter struct {
 	delay time.Duration
 }
 
-func (r slowRouter) addMapping(ctx context.Context, internalPort, externalPort uint16) (mapping, error) {
-	granted, err := r.fakeRouter.addMapping(ctx, internalPort, externalPort)
+func (r slowRouter) addMapping(ctx context.Context, protocol protocol, internalPort, externalPort uint16) (mapping, error) {
+	granted, err := r.fakeRouter.addMapping(ctx, protocol, internalPort, externalPort)
 	select {
 	case <-time.After(r.delay):
 		return granted, err
@@ -172,6 +172,58 @@ func TestSlowRouterGetsOneMapping(t *testing.T) {
 			mapper.Close()
 			if changeCount != expectedChangeCount || len(fake.expiries) > 1-expectedChangeCount || time.Since(closeTime) > 10*time.Second {
 				t.Errorf("delay %v: %d changes, mappings %v left, and Close took %v", delay, changeCount, fake.expiries, time.Since(closeTime))
+			}
+		})
+	}
+}
+
+// splitRouter has a router for each protocol, and adds tcpOffset to the TCP ports that it is asked for.
+type splitRouter struct {
+	udp, tcp  *fakeRouter
+	tcpOffset uint16
+}
+
+func (r splitRouter) addMapping(ctx context.Context, protocol protocol, internalPort, externalPort uint16) (mapping, error) {
+	if protocol == protocolTCP {
+		return r.tcp.addMapping(ctx, protocol, internalPort, externalPort+r.tcpOffset)
+	}
+	return r.udp.addMapping(ctx, protocol, internalPort, externalPort)
+}
+
+func (r splitRouter) removeMapping(ctx context.Context, protocol protocol, internalPort, externalPort uint16) error {
+	if protocol == protocolTCP {
+		return r.tcp.removeMapping(ctx, protocol, internalPort, externalPort)
+	}
+	return r.udp.removeMapping(ctx, protocol, internalPort, externalPort)
+}
+
+func TestTCPMappingFollowsUDP(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasTCP, isRefused bool
+		tcpOffset         uint16
+		expectedCount     int
+	}{
+		"granted":                   {hasTCP: true, expectedCount: 1},
+		"refused":                   {hasTCP: true, isRefused: true},
+		"another port":              {hasTCP: true, tcpOffset: 1},
+		"another program's service": {},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			split := splitRouter{
+				udp:       &fakeRouter{address: publicAddress, expiries: map[uint16]time.Time{}},
+				tcp:       &fakeRouter{address: publicAddress, expiries: map[uint16]time.Time{}, isDown: test.isRefused},
+				tcpOffset: test.tcpOffset,
+			}
+			mapper := startMapper(Config{Listen: listenAddress, HasTCP: test.hasTCP}, func(context.Context) ([]router, error) { return []router{split}, nil })
+			time.Sleep(time.Hour + time.Second)
+			synctest.Wait()
+			isRenewed := split.tcp.expiries[listenAddress.Port()].After(time.Now())
+			if len(split.udp.expiries) != 1 || len(split.tcp.expiries) != test.expectedCount || isRenewed != (test.expectedCount == 1) {
+				t.Errorf("%s: UDP %v and TCP %v, expected 1 and %d current mappings", name, split.udp.expiries, split.tcp.expiries, test.expectedCount)
+			}
+			mapper.Close()
+			if len(split.udp.expiries)+len(split.tcp.expiries) > 0 {
+				t.Errorf("%s: UDP %v and TCP %v remain after Close", name, split.udp.expiries, split.tcp.expiries)
 			}
 		})
 	}

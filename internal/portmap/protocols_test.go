@@ -27,13 +27,17 @@ func checkLifecycle(t *testing.T, routers []router, expectedPort uint16, request
 		t.Fatalf("found %d routers, expected 1", len(routers))
 	}
 	changes := make(chan netip.AddrPort, 1)
-	config := Config{Listen: listenAddress, OnChange: func(external netip.AddrPort) { changes <- external }}
+	config := Config{Listen: listenAddress, HasTCP: true, OnChange: func(external netip.AddrPort) { changes <- external }}
 	mapper := startMapper(config, func(context.Context) ([]router, error) { return routers, nil })
 	if external := <-changes; external != netip.AddrPortFrom(publicAddress, expectedPort) {
 		t.Errorf("external address %s, expected %s:%d", external, publicAddress, expectedPort)
 	}
-	mapper.Close()
 	var actual []string
+	// Two of the expected requests remove the mappings.
+	for len(actual) < len(expectedRequests)-2 {
+		actual = append(actual, <-requests)
+	}
+	mapper.Close()
 	for len(requests) > 0 {
 		actual = append(actual, <-requests)
 	}
@@ -72,7 +76,8 @@ func TestNATPMP(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	checkLifecycle(t, routers, 50000, requests, "opcode 1: 4100 from 4100 for 3600 s", "opcode 1: 4100 from 0 for 0 s")
+	checkLifecycle(t, routers, 50000, requests,
+		"opcode 1: 4100 from 4100 for 3600 s", "opcode 2: 4100 from 50000 for 3600 s", "opcode 1: 4100 from 0 for 0 s", "opcode 2: 4100 from 0 for 0 s")
 }
 
 // newUPnPMock returns a router that offers serviceType and grants only permanent leases.
@@ -122,6 +127,8 @@ func TestUPnP(t *testing.T) {
 		}
 		routers := listUPnPServices(goupnp.MaybeRootDevice{Root: root, LocalAddr: net.IPv4(127, 0, 0, 9)}) // The address has changed since the discovery.
 		checkLifecycle(t, routers, 4100, requests,
-			"[AddPortMapping UDP 4100 127.0.0.1 3600]", "[AddPortMapping UDP 4100 127.0.0.1 0]", "[DeletePortMapping UDP 4100  ]")
+			"[AddPortMapping UDP 4100 127.0.0.1 3600]", "[AddPortMapping UDP 4100 127.0.0.1 0]",
+			"[AddPortMapping TCP 4100 127.0.0.1 3600]", "[AddPortMapping TCP 4100 127.0.0.1 0]",
+			"[DeletePortMapping UDP 4100  ]", "[DeletePortMapping TCP 4100  ]")
 	}
 }

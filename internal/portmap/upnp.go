@@ -75,7 +75,7 @@ func (r upnpRouter) findLocalAddress(ctx context.Context) (string, error) {
 	return address, errors.Join(err, conn.Close())
 }
 
-func (r upnpRouter) addMapping(ctx context.Context, internalPort, externalPort uint16) (mapping, error) {
+func (r upnpRouter) addMapping(ctx context.Context, protocol protocol, internalPort, externalPort uint16) (mapping, error) {
 	text, err := r.client.GetExternalIPAddressCtx(ctx)
 	if err != nil {
 		return mapping{}, fmt.Errorf("UPnP: get the external address: %w", err)
@@ -89,7 +89,7 @@ func (r upnpRouter) addMapping(ctx context.Context, internalPort, externalPort u
 		return mapping{}, fmt.Errorf("UPnP: find the local address toward %s: %w", r.host, err)
 	}
 	addWithLease := func(lease time.Duration) error {
-		return r.client.AddPortMappingCtx(ctx, "", externalPort, "UDP", internalPort, localAddress, true,
+		return r.client.AddPortMappingCtx(ctx, "", externalPort, string(protocol), internalPort, localAddress, true,
 			"Lumen", uint32(lease/time.Second))
 	}
 	err = addWithLease(leaseDuration)
@@ -102,6 +102,6 @@ func (r upnpRouter) addMapping(ctx context.Context, internalPort, externalPort u
 	return mapping{external: netip.AddrPortFrom(address, externalPort), lease: leaseDuration}, nil
 }
 
-func (r upnpRouter) removeMapping(ctx context.Context, _, externalPort uint16) error {
-	return r.client.DeletePortMappingCtx(ctx, "", externalPort, "UDP")
+func (r upnpRouter) removeMapping(ctx context.Context, protocol protocol, _, externalPort uint16) error {
+	return r.client.DeletePortMappingCtx(ctx, "", externalPort, string(protocol))
 }
