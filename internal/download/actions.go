@@ -2,12 +2,10 @@ package download
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/nat"
-	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -18,7 +16,7 @@ const lingerTime = 6 * time.Second
 // The perform methods run under Downloader.mu, and do not block.
 
 func (a sendRequest) perform(d *Downloader) {
-	c := call{downloader: d, exchange: a.exchange}
+	c := &call{downloader: d, exchange: a.exchange, assembly: a.exchange.fetch.assembly, get: a.exchange.get}
 	if x := a.exchange; x.isUrgent {
 		// Among many streams, the others use the time that one waits for a retransmission.
 		streamRate := d.engine.downlink.getSpareRate() / float64(max(len(d.engine.streams.all), 1))
@@ -101,114 +99,4 @@ func (a deliverResult) perform(d *Downloader) {
 		return
 	}
 	waiting.result <- a.result
-}
-
-// call turns the transport's callbacks into the events of an exchange.
-type call struct {
-	downloader *Downloader
-	exchange   *exchange
-}
-
-func getTiming(session transport.Session) timing {
-	return timing{roundTrip: session.MinRTT, queueDelay: session.LatestRTT - session.MinRTT - session.OutboundQueueDelay}
-}
-
-// handleEvent drops the callbacks that were already queued when the exchange was canceled.
-func (c call) handleEvent(apply func(now time.Time, x *exchange)) {
-	c.downloader.handleEvent(func(now time.Time) {
-		if !c.exchange.isClosed {
-			apply(now, c.exchange)
-		}
-	})
-}
-
-// handleHeader handles DATA. Other responses have no body, and are left to handleEnd.
-func (c call) handleHeader(response transport.Response) {
-	if response.Type != wire.TypeData {
-		return
-	}
-	var data wire.Data
-	err := rpc.Decode(response, nil, &data)
-	c.handleEvent(func(now time.Time, x *exchange) {
-		if err != nil {
-			x.fetch.failSource(now, x.source, sourceFaulty)
-		} else {
-			x.receiveData(now, &data, response.BodySize, getTiming(response.Session))
-		}
-		if x.isProbe() { // What the header of a range says can wait for the next tick.
-			x.fetch.advance(now)
-		}
-	})
-}
-
-// handleSegments hashes and copies blocks outside the lock. It can run on several goroutines at once.
-func (c call) handleSegments(segments []transport.Segment) {
-	type reservation struct {
-		blockWrite
-		isReserved bool
-	}
-	d, x := c.downloader, c.exchange
-	reservations := make([]reservation, len(segments))
-	d.mu.Lock()
-	for index, segment := range segments {
-		r := &reservations[index]
-		r.blockWrite, r.isReserved = x.reserveSegment(segment.Offset)
-	}
-	d.mu.Unlock()
-	for index, segment := range segments {
-		if r := &reservations[index]; r.isReserved {
-			r.store(segment.Data)
-		}
-	}
-	d.handleEvent(func(now time.Time) {
-		for index, segment := range segments {
-			if r := reservations[index]; r.isReserved {
-				x.commitBlock(now, r.blockWrite)
-			} else if !x.isClosed {
-				x.receiveSegment(now, segment.Offset, segment.Data)
-			}
-		}
-		x.fetch.reportProgress(now)
-	})
-}
-
-// handleProgress runs for every batch of packets, so it only counts. Whole blocks and ticks are
-// frequent enough to drive the scheduler.
-func (c call) handleProgress(receivedBytes int) {
-	d := c.downloader
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if !c.exchange.isClosed {
-		now := time.Now()
-		packetCount, missedCount := d.calls[c.exchange].TakePacketCounts()
-		d.engine.downlink.observePathLoss(now, c.exchange.source.path, packetCount, missedCount)
-		d.engine.downlink.observeArrivals(now, d.countArrivals())
-		c.exchange.receiveProgress(now, receivedBytes)
-	}
-}
-
-func (c call) handleEnd(response transport.Response, err error) {
-	isData := err == nil && response.Type == wire.TypeData
-	var peers wire.Peers
-	if !isData {
-		err = rpc.Decode(response, err, &peers)
-	}
-	rejection, isRejected := errors.AsType[*wire.Reject](err)
-	c.handleEvent(func(now time.Time, x *exchange) {
-		delete(c.downloader.calls, x)
-		switch {
-		case isData:
-			x.receiveEnd(now)
-			return
-		case err == nil:
-			x.receivePeers(now, &peers, getTiming(response.Session))
-		case isRejected:
-			x.receiveRejection(now, rejection, getTiming(response.Session))
-		case errors.Is(err, transport.ErrClosed):
-			x.fetch.finish(now, nil, err)
-		default:
-			x.receiveFailure(now)
-		}
-		x.fetch.advance(now)
-	})
 }

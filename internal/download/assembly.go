@@ -23,9 +23,13 @@ type assembly struct {
 	reused    blockSet
 	// unverified are the received blocks that wait for the hashes.
 	unverified []unverifiedBlock
+
+	// mutex lets reserveBlock run outside the downloader's lock. It guards the fields below, and the writes of received and hashes.
+	mutex sync.Mutex
 	// reserved are the blocks that have a blockWrite. data must not be reused before stores is done.
 	reserved blockSet
 	stores   sync.WaitGroup
+	isSealed bool
 }
 
 type unverifiedBlock struct {
@@ -82,12 +86,22 @@ type blockWrite struct {
 
 // reserveBlock fails if the block is not missing, or is being written. Each success needs one store and one commitBlock.
 func (a *assembly) reserveBlock(index int) (_ blockWrite, isReserved bool) {
-	if !a.getMissing().subtract(a.reserved).has(index) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isSealed || !a.getMissing().subtract(a.reserved).has(index) {
 		return blockWrite{}, false
 	}
 	a.reserved.add(index)
 	a.stores.Add(1)
 	return blockWrite{assembly: a, index: index, hashes: a.hashes}, true
+}
+
+// seal returns once no blockWrite touches data, and none ever will. That takes the time of one block's hash at most.
+func (a *assembly) seal() {
+	a.mutex.Lock()
+	a.isSealed = true
+	a.mutex.Unlock()
+	a.stores.Wait()
 }
 
 // store hashes block, and copies it unless it is known to be wrong. That is most of a download's CPU time,
@@ -119,6 +133,8 @@ func (w *blockWrite) mayMatch(hashes []byte) bool {
 
 // commitBlock ends the reservation of a stored block. It returns false if the block is known to be wrong.
 func (a *assembly) commitBlock(w blockWrite, sender *source) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.reserved = a.reserved.subtract(newBlockRange(w.index, 1))
 	switch {
 	case !w.mayMatch(a.hashes):
@@ -151,6 +167,8 @@ func (a *assembly) addHashes(hashes []byte, sender *source) (faulty []*source) {
 
 // addVerifiedHashes is addHashes for a list of the right length that has passed chunk.VerifyHashes. It keeps the list.
 func (a *assembly) addVerifiedHashes(hashes []byte) (faulty []*source) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.hashes = hashes
 	for _, block := range a.unverified {
 		if block.mayMatch(a.hashes) {

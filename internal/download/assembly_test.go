@@ -49,3 +49,11 @@ func TestConcurrentStoresVerifyWheneverTheHashesArrive(t *testing.T) {
 		}
 	}
 }
+
+func TestSealedAssemblyReservesNoBlock(t *testing.T) {
+	a := newAssembly(chunk.Key{}, chunk.MaxSize, 0, chunk.MaxSize, nil)
+	a.seal()
+	if _, isReserved := a.reserveBlock(0); isReserved {
+		t.Error("a block was reserved after its buffer had been returned to the caller")
+	}
+}

@@ -49,10 +49,7 @@ type Downloader struct {
 	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	// startMutex lets one new fetch at a time wait for mu. Arriving blocks would otherwise queue behind all of a gateway's clients.
-	startMutex sync.Mutex
-
-	mu      sync.Mutex
+	mu      eventQueue
 	engine  *engine
 	callers map[*fetch]caller
 	calls   map[*exchange]*transport.Exchange
@@ -86,9 +83,7 @@ func NewDownloader(config Config) *Downloader {
 // StartFetch begins a fetch, and returns the channel that receives its one Result.
 func (d *Downloader) StartFetch(ctx context.Context, request Request) <-chan Result {
 	result := make(chan Result, 1)
-	d.startMutex.Lock()
-	defer d.startMutex.Unlock()
-	d.handleEvent(func(now time.Time) {
+	d.postEvent(func(now time.Time) {
 		if err := cmp.Or(context.Cause(d.ctx), request.Validate(), context.Cause(ctx)); err != nil {
 			result <- Result{Err: err, Trace: Trace{Start: now}}
 			return
@@ -177,6 +172,15 @@ func (d *Downloader) Close() {
 func (d *Downloader) handleEvent(apply func(now time.Time)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.applyEventLocked(apply)
+}
+
+// postEvent is handleEvent for a caller that need not wait for the lock. Events keep their order.
+func (d *Downloader) postEvent(apply func(now time.Time)) {
+	d.mu.post(func() { d.applyEventLocked(apply) })
+}
+
+func (d *Downloader) applyEventLocked(apply func(now time.Time)) {
 	now := time.Now()
 	apply(now)
 	actions := d.engine.step(now)

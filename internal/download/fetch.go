@@ -73,7 +73,7 @@ func (f *fetch) getSize() int {
 // only the last block is fetched, because it alone proves a size.
 func (f *fetch) assumeSize(size int) {
 	request, previous := &f.request, f.assembly
-	f.waitForStores()
+	f.sealAssembly()
 	if request.Contradicts(size) {
 		f.assembly = newAssembly(request.Key, size, max(size-1, 0), size, nil)
 	} else {
@@ -86,10 +86,10 @@ func (f *fetch) assumeSize(size int) {
 	}
 }
 
-// waitForStores returns once no blockWrite touches Request.Buffer, which takes the time of one block's hash at most.
-func (f *fetch) waitForStores() {
+// sealAssembly ends all writes to Request.Buffer.
+func (f *fetch) sealAssembly() {
 	if f.assembly != nil {
-		f.assembly.stores.Wait()
+		f.assembly.seal()
 	}
 }
 
@@ -217,7 +217,7 @@ func (f *fetch) reportBlocks(now time.Time) {
 // finish delivers the result, and cancels whatever could still carry data.
 func (f *fetch) finish(now time.Time, data []byte, err error) {
 	f.phase = phaseDone
-	f.waitForStores()
+	f.sealAssembly()
 	for _, x := range slices.Clone(f.exchanges) {
 		x.cancel(now)
 	}

@@ -38,13 +38,19 @@ func (x *exchange) recordAnswer(now time.Time, measured timing) {
 	x.fetch.locator.receiveAnswer(now, x)
 }
 
+// limitBlockCount returns the part of get that data answers.
+func limitBlockCount(get wire.Get, data *wire.Data) *wire.Get {
+	if data.BlockCount != 0 {
+		get.BlockCount = min(get.BlockCount, data.BlockCount)
+	}
+	return &get
+}
+
 // receiveData handles the header of DATA, whose body has bodySize bytes.
 func (x *exchange) receiveData(now time.Time, data *wire.Data, bodySize int, measured timing) {
 	f, s := x.fetch, x.source
 	x.recordAnswer(now, measured)
-	if data.BlockCount != 0 {
-		x.get.BlockCount = min(x.get.BlockCount, data.BlockCount)
-	}
+	x.get = *limitBlockCount(x.get, data)
 	x.size = int(min(data.Size, chunk.MaxSize+1))
 	blockBytes, hashBytes := x.get.GetBodyLayout(x.size)
 	hasChangedSize := s.state == sourceConfirmed && s.size != x.size
@@ -124,19 +130,6 @@ func (x *exchange) receiveSegment(now time.Time, offset int, data []byte) {
 			f.failSource(now, faulty, sourceFaulty)
 		}
 	}
-}
-
-// reserveSegment lets the driver store a segment that is one whole missing block outside its lock, for
-// commitBlock. Any other segment is for receiveSegment.
-func (x *exchange) reserveSegment(offset int) (_ blockWrite, isReserved bool) {
-	a := x.fetch.assembly
-	if x.isClosed || a == nil || a.size != x.size {
-		return blockWrite{}, false
-	}
-	if blockBytes, _ := x.get.GetBodyLayout(x.size); offset+chunk.BlockSize > blockBytes {
-		return blockWrite{}, false
-	}
-	return a.reserveBlock(int(x.get.FirstBlock) + offset/chunk.BlockSize)
 }
 
 func (x *exchange) receiveBlock(now time.Time, index int, block []byte) {
