@@ -53,12 +53,16 @@ type Server struct {
 	endpoint  carrier.Endpoint
 	isServing atomic.Bool
 
-	handshakeQuota, channelQuota, tcpQuota *quota
-	queuedBlocks                           *semaphore.Weighted
-	goroutines                             sync.WaitGroup
+	// The handshakes of UDP have their own quota, because their source addresses can be forged.
+	udpHandshakeQuota, tcpHandshakeQuota *quota
+	channelQuota, tcpQuota               *quota
+	queuedBlocks                         *semaphore.Weighted
+	goroutines                           sync.WaitGroup
 
 	webSocketCount, acceptedCount       atomic.Int64
 	sentBytes, receivedBytes, dropCount atomic.Int64
+	// unchargedBytes have been received, and not yet passed to ChargeOverhead.
+	unchargedBytes atomic.Int64
 
 	mutex          sync.RWMutex
 	isClosed       bool
@@ -95,7 +99,8 @@ func Listen(config Config) (*Server, error) {
 func newServer(socket udp.HostConn, logger *slog.Logger) *Server {
 	return &Server{
 		socket: socket, logger: cmp.Or(logger, slog.New(slog.DiscardHandler)),
-		handshakeQuota: newQuota(handshakeLimits), channelQuota: newQuota(channelLimits), tcpQuota: newQuota(tcpLimits),
+		udpHandshakeQuota: newQuota(handshakeLimits), tcpHandshakeQuota: newQuota(handshakeLimits),
+		channelQuota: newQuota(channelLimits), tcpQuota: newQuota(tcpLimits),
 		queuedBlocks:   semaphore.NewWeighted(maxQueuedBytes / carrier.BlockSize),
 		pathsByAddress: make(map[netip.AddrPort]*path), pathsByOrigin: make(map[origin]*path), channels: make(map[string]*dataChannel),
 	}
@@ -122,7 +127,9 @@ func (s *Server) GetStatus() carrier.Status {
 	return status
 }
 
-func (s *Server) listQuotas() []*quota { return []*quota{s.handshakeQuota, s.channelQuota, s.tcpQuota} }
+func (s *Server) listQuotas() []*quota {
+	return []*quota{s.udpHandshakeQuota, s.tcpHandshakeQuota, s.channelQuota, s.tcpQuota}
+}
 
 // startGoroutine returns false, and does not call run, once s is closed.
 func (s *Server) startGoroutine(run func()) bool {

@@ -8,6 +8,9 @@ import (
 	"github.com/lumen-archive/lumen/internal/udp"
 )
 
+// minChargedBytes spares the transport's mutex the browsers' SACKs, of which there is one for every two datagrams.
+const minChargedBytes = 16 << 10
+
 // The first byte of a packet tells STUN requests and DTLS records (RFC 7983) from the transport's datagrams, which
 // start with 1 to 4, or with 128 and above.
 func isSTUN(packet []byte) bool   { return packet[0] == 0 }
@@ -39,8 +42,8 @@ func (s *Server) receiveWebRTC(carried []udp.Train, from origin, train udp.Train
 	if p != nil {
 		p.channel.sendReplies(p, len(carried) > firstIndex)
 	}
-	if overhead > 0 {
-		s.endpoint.ChargeOverhead(0, overhead, false)
+	if s.unchargedBytes.Add(int64(overhead)) >= minChargedBytes {
+		s.endpoint.ChargeOverhead(0, int(s.unchargedBytes.Swap(0)), false)
 	}
 	return carried
 }
@@ -98,8 +101,12 @@ func (s *Server) attachPathLocked(from origin, c *dataChannel) *path {
 // addChannel returns a nil path at a limit, and a nil handshake if another origin of agent came first.
 func (s *Server) addChannel(from origin, agent string) (*path, *handshake) {
 	var created atomic.Pointer[dataChannel]
+	handshakeQuota := s.udpHandshakeQuota
+	if from.stream != nil {
+		handshakeQuota = s.tcpHandshakeQuota
+	}
 	// The slot is never released, so the quota bounds the rate of handshakes too.
-	slot := s.handshakeQuota.acquire(from.remote.Addr(), func() {
+	slot := handshakeQuota.acquire(from.remote.Addr(), func() {
 		if c := created.Load(); c != nil {
 			c.closeUnlessOpen()
 		}

@@ -131,7 +131,7 @@ func startSocketlessServer(t *testing.T) (*Server, *countingSocket) {
 func TestUnansweredHandshakesAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, socket := startSocketlessServer(t)
-		s.handshakeQuota.limits.total, s.handshakeQuota.limits.perHost = 6, 4
+		s.udpHandshakeQuota.limits.total, s.udpHandshakeQuota.limits.perHost = 6, 4
 		answeredBytes := 0
 		for index := range 40 {
 			from := origin{remote: netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(index / 10)}), uint16(1000+index))}

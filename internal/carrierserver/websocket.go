@@ -32,7 +32,7 @@ var getTLSConfig = sync.OnceValue(func() *tls.Config {
 
 func (s *Server) serveWebSocket(c *tcpConn) error {
 	// The connection's deadline ends a slow handshake. The slot is never released, so that it bounds their rate.
-	if s.handshakeQuota.acquire(c.remote.Addr(), func() {}) == nil || !s.endpoint.ChargeOverhead(tlsSetupSize, tlsSetupSize, false) {
+	if s.tcpHandshakeQuota.acquire(c.remote.Addr(), func() {}) == nil || !s.endpoint.ChargeOverhead(tlsSetupSize, tlsSetupSize, false) {
 		return errHandshakeLimit
 	}
 	socket, err := upgradeConnection(tls.Server(c, getTLSConfig()))

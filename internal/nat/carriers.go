@@ -21,7 +21,7 @@ const (
 	// The record's addresses are compared with the tested ones at growing intervals within these bounds.
 	minAddressPollInterval, maxAddressPollInterval = 100 * time.Millisecond, 10 * time.Second
 	// A test that has not confirmed a listener is repeated at growing intervals, and any test after maxTCPTestInterval.
-	minTCPTestInterval, maxTCPTestInterval = time.Second, 30 * time.Minute
+	minTCPTestInterval, maxTCPTestInterval = time.Second, 10 * time.Minute
 )
 
 var errNoTCPProbes = errors.New("this node sends no TCP probes")

@@ -99,7 +99,7 @@ func TestTCPIsAdvertisedOnlyWhileReachable(t *testing.T) {
 		network.update(func() { network.isOpen[identity.HTTPSPort] = true })
 		check(5*time.Minute, identity.CarriersHTTPS, 0)
 		network.update(func() { clear(network.isOpen) })
-		check(31*time.Minute, identity.CarriersUDP, port)
+		check(11*time.Minute, identity.CarriersUDP, port)
 		network.update(func() {
 			if slices.ContainsFunc(network.probed, func(address netip.AddrPort) bool { return address.Addr() != tested.contact.Address.Addr() }) {
 				t.Errorf("probed %v, expected only the host of the caller", network.probed)

@@ -6,6 +6,14 @@ import (
 	"github.com/lumen-archive/lumen/internal/udp"
 )
 
+// minPathMTU is that of IPv6, and of many VPNs.
+const minPathMTU = 1280
+
+// getBaseSize returns the size of a datagram that needs no MTU probe. A carrier's headers reduce it.
+func (s *session) getBaseSize() int {
+	return min(baseDatagramSize, minPathMTU-getIPOverhead(s.address))
+}
+
 var inputPool = sync.Pool{New: func() any { return new(input) }}
 
 // Receive handles trains that did not come from Config.Conn's Read, such as those of a TCP carrier. It runs the

@@ -37,7 +37,7 @@ func (s *session) sendRun(class Class, limit, bodyLimit int) int {
 		return s.sendPacket(class, false)
 	}
 	p := newSentPacket(r.nextNumber, e.now)
-	p.size, p.count, p.isAboveBaseSize = ipSize, count, size > baseDatagramSize
+	p.size, p.count, p.isAboveBaseSize = ipSize, count, size > s.getBaseSize()
 	isProbeStart := s.recordSend(p, class)
 	r.nextNumber += p.count
 	r.addPacket(p, isProbeStart && p.count == 1)

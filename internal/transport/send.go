@@ -25,7 +25,7 @@ func (s *session) sendPacket(class Class, isProbe bool) int {
 	packet := newSentPacket(r.takeNumber(), e.now)
 	datagram = s.appendFrames(datagram, size-tagSize, class, packet)
 	packet.size = len(datagram) + tagSize + getIPOverhead(s.address)
-	packet.isAboveBaseSize = len(datagram)+tagSize > baseDatagramSize
+	packet.isAboveBaseSize = len(datagram)+tagSize > s.getBaseSize()
 	if isMTUProbe && len(datagram)+tagSize == size {
 		packet.isMTUProbe, s.mtu.isProbeInFlight = true, true
 	}
@@ -47,7 +47,7 @@ func (s *session) sendPacket(class Class, isProbe bool) int {
 }
 
 func (s *session) chooseDatagramSize(class Class, isProbe bool) (size int, isMTUProbe bool) {
-	size = baseDatagramSize
+	size = s.getBaseSize()
 	isMTUProbe = class != ClassControl && s.mtu.canProbe() && s.queuedBytes[class] > minMTUProbeBacklog
 	switch {
 	case isProbe || s.accept != nil && s.accept.isResponsePending:
@@ -56,7 +56,7 @@ func (s *session) chooseDatagramSize(class Class, isProbe bool) (size int, isMTU
 		size = s.mtu.getCandidateSize(s.address)
 	}
 	if s.accept != nil && s.accept.allowance < size {
-		return min(s.accept.allowance, baseDatagramSize), false
+		return min(s.accept.allowance, s.getBaseSize()), false
 	}
 	return size, isMTUProbe
 }
