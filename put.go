@@ -2,13 +2,14 @@ package lumen
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"iter"
 	"os"
 
-	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/receipts"
 	"github.com/lumen-archive/lumen/internal/source"
+	"github.com/lumen-archive/lumen/internal/update"
 )
 
 // PutOptions configures an upload.
@@ -18,8 +19,19 @@ type PutOptions struct {
 	// Name, if set, makes the upload the latest edition of PUBLISHER/Name, where PUBLISHER is the name in
 	// Publisher's certificate. If that fails, the error comes with the result of the saved content.
 	Name string
+	// Onto, if set in place of Name, is the PUBLISHER/NAME[/DIRECTORY] of a tree of Publisher. Its next edition is the
+	// latest one without Remove, and with the uploaded file, or the entries of the uploaded directory, in DIRECTORY.
+	// For [Client.Put], Onto ends in the file's name. For [Client.PutPath], an empty path adds nothing. Concurrent
+	// updates lose no entry, and one that has failed is safe to repeat.
+	Onto string
+	// Remove has the paths that Onto loses, relative to DIRECTORY or, with a leading slash, to the root. One that
+	// none of the last 32 editions has gives [ErrPathNotFound].
+	Remove []string
+	// DryRun computes the result, and sends nothing. It needs no Publisher.
+	DryRun bool
 	// Metadata describes the upload in its catalog entry, with keys such as title, creator, date and license.
 	// A key has up to 64 letters, digits and characters of "_.:-". All keys and values may take 2,048 bytes.
+	// With Onto, other keys keep their values, and an empty value removes its key.
 	Metadata map[string]string
 	// ReceiptDirectory, if set, keeps the upload's receipts for [OpenReceipts]. If they cannot be
 	// written there, the upload goes on, and [PutResult.ReceiptErr] says why. It is never published.
@@ -59,10 +71,12 @@ type PutResult struct {
 	CID CID `json:"cid"`
 	// Size is the number of content bytes.
 	Size int64 `json:"size"`
-	// Publisher, Name and Edition are set if [PutOptions.Name] was.
+	// Publisher, Name and Edition are set if [PutOptions.Name] or [PutOptions.Onto] was.
 	Publisher string `json:"publisher,omitempty"`
 	Name      string `json:"name,omitempty"`
 	Edition   uint64 `json:"edition,omitempty"`
+	// Update is set if [PutOptions.Onto] was.
+	Update *UpdateSummary `json:"update,omitempty"`
 	// CatalogErr is set if content without a name is saved, but its catalog entry is not. [Client.AddToCatalog] can add it.
 	CatalogErr error `json:"-"`
 	// ExcludedCount is the number of a tree's entries that were left out. A directory counts as one.
@@ -75,12 +89,24 @@ type PutResult struct {
 	ReceiptErr error `json:"-"`
 }
 
+// UpdateSummary has the BaseEdition that an update has extended, whether that IsBaseRevoked, and the AddedCount,
+// ReplacedCount and RemovedCount of entries, directories included.
+type UpdateSummary = update.Summary
+
+var (
+	// ErrInvalidUpdate means that [PutOptions.Onto] or [PutOptions.Remove] is malformed, or contradicts another option.
+	ErrInvalidUpdate = update.ErrInvalidTarget
+	// ErrPathConflict means that an update would turn a directory into a file or the reverse, which [PutOptions.Remove]
+	// permits, or add a name that differs from another only in case or normalization, which [PutOptions.Include] permits.
+	ErrPathConflict = update.ErrPathConflict
+)
+
 // Put stores everything that reader yields as one file. It succeeds only if [ReplicaCount] nodes
 // have signed for every chunk; otherwise the error wraps [ErrRefused]. A Lumen key file
 // fails with [ErrPrivateKey]. Put returns when ctx ends even if reader blocks, so after a failure one
 // call of reader.Read can still be in progress.
 func (c *Client) Put(ctx context.Context, reader io.Reader, options PutOptions) (PutResult, error) {
-	return c.putAndRecord(ctx, newReaderSource(reader), options)
+	return c.putInput(ctx, uploadInput{reader: reader}, options)
 }
 
 // PutPath is like [Client.Put] for the file or directory tree at path. A tree keeps its names,
@@ -88,19 +114,24 @@ func (c *Client) Put(ctx context.Context, reader io.Reader, options PutOptions) 
 // anything is sent: likely secrets, links that leave it and entries that cannot be stored give a
 // [*ScanError], and content that the network has no space for gives [ErrRefused].
 func (c *Client) PutPath(ctx context.Context, path string, options PutOptions) (PutResult, error) {
-	return c.putAndRecord(ctx, newPathSource(path), options)
+	return c.putInput(ctx, uploadInput{path: path}, options)
 }
 
 // Preview returns what [Client.Put] would, without a network.
 func Preview(ctx context.Context, reader io.Reader) (PutResult, error) {
-	return newReaderSource(reader).save(ctx, ingest.DiscardSaver{}, PutOptions{}, ingest.PutOptions{OmitParity: true})
+	return uploadInput{reader: reader}.newSource().preview(ctx, PutOptions{})
 }
 
 // PreviewPath returns what [Client.PutPath] would, without a network. It writes no receipts, and does
-// not call OnChunk.
+// not call OnChunk. [PutOptions.Onto] needs a network, and so [PutOptions.DryRun].
 func PreviewPath(ctx context.Context, path string, options PutOptions) (PutResult, error) {
-	return newPathSource(path).save(ctx, ingest.DiscardSaver{}, options, ingest.PutOptions{OmitParity: true})
+	if options.isUpdate() {
+		return PutResult{}, fmt.Errorf("%w: PreviewPath cannot read the base of Onto; use Client.PutPath with DryRun", ErrInvalidUpdate)
+	}
+	return uploadInput{path: path}.newSource().preview(ctx, options)
 }
+
+func (o PutOptions) isUpdate() bool { return o.Onto != "" || len(o.Remove) > 0 }
 
 func (o PutOptions) getSelection() source.Selection {
 	return source.Selection{
@@ -109,7 +140,8 @@ func (o PutOptions) getSelection() source.Selection {
 	}
 }
 
-// ReceiptSummary has the CID, ChunkCount, ReceiptCount and SignerCount of a verified bundle.
+// ReceiptSummary has the CID, ChunkCount, ReceiptCount and SignerCount of a verified bundle. That of an update
+// has a Base, and proves only the chunks that Base lacks.
 type ReceiptSummary = receipts.Summary
 
 // OpenReceipts opens the receipt bundle that the latest upload of cid left in

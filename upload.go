@@ -19,22 +19,42 @@ import (
 	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/receipts"
 	"github.com/lumen-archive/lumen/internal/source"
+	"github.com/lumen-archive/lumen/internal/update"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
 // uploadSource is the input of an upload.
 type uploadSource func(context.Context, ingest.Saver, ingest.PutOptions) (ingest.PutResult, error)
 
-func newReaderSource(reader io.Reader) uploadSource {
+// uploadInput is reader or, if that is nil, path.
+type uploadInput struct {
+	reader io.Reader
+	path   string
+}
+
+func (i uploadInput) newSource() uploadSource {
 	return func(ctx context.Context, saver ingest.Saver, options ingest.PutOptions) (ingest.PutResult, error) {
-		return ingest.PutReader(ctx, saver, reader, options)
+		if i.reader != nil {
+			return ingest.PutReader(ctx, saver, i.reader, options)
+		}
+		return ingest.PutPath(ctx, saver, i.path, options)
 	}
 }
 
-func newPathSource(path string) uploadSource {
+func (i uploadInput) newAdditionSource(addition *ingest.Addition) uploadSource {
 	return func(ctx context.Context, saver ingest.Saver, options ingest.PutOptions) (ingest.PutResult, error) {
-		return ingest.PutPath(ctx, saver, path, options)
+		switch {
+		case i.reader != nil:
+			return addition.PutReader(ctx, saver, i.reader, options)
+		case i.path != "":
+			return addition.PutPath(ctx, saver, i.path, options)
+		}
+		return ingest.PutResult{}, nil
 	}
+}
+
+func (s uploadSource) preview(ctx context.Context, options PutOptions) (PutResult, error) {
+	return s.save(ctx, ingest.DiscardSaver{}, options, ingest.PutOptions{OmitParity: true})
 }
 
 // save adds to fileOptions those options that need no network.
@@ -63,8 +83,7 @@ func (s uploadSource) save(ctx context.Context, saver ingest.Saver, options PutO
 	return PutResult{CID: result.CID, Size: result.Size, ExcludedCount: excludedCount, ParitySize: result.ParitySize, ParityErr: result.ParityErr}, nil
 }
 
-// putAndRecord is put, followed by the catalog entry, which is prepared while the last chunks are saved.
-func (c *Client) putAndRecord(ctx context.Context, input uploadSource, options PutOptions) (PutResult, error) {
+func (c *Client) putInput(ctx context.Context, input uploadInput, options PutOptions) (PutResult, error) {
 	// A node in this process ends the call when it closes, even while the input blocks.
 	if local, isLocal := c.backend.(interface {
 		BindContext(context.Context) (context.Context, context.CancelFunc)
@@ -73,6 +92,17 @@ func (c *Client) putAndRecord(ctx context.Context, input uploadSource, options P
 		ctx, unbind = local.BindContext(ctx)
 		defer unbind()
 	}
+	switch {
+	case options.isUpdate():
+		return c.putOnto(ctx, input, options)
+	case options.DryRun:
+		return input.newSource().preview(ctx, options)
+	}
+	return c.putAndRecord(ctx, input.newSource(), options)
+}
+
+// putAndRecord is put, followed by the catalog entry, which is prepared while the last chunks are saved.
+func (c *Client) putAndRecord(ctx context.Context, input uploadSource, options PutOptions) (PutResult, error) {
 	publication, err := c.newPublication(options.Name, options.Publisher, options.Metadata)
 	if err != nil {
 		return PutResult{}, err
@@ -123,17 +153,20 @@ func (c *Client) put(ctx context.Context, input uploadSource, options PutOptions
 	if err := upload.CheckPublisher(c.network, options.Publisher); err != nil {
 		return PutResult{}, err
 	}
-	fileOptions := ingest.PutOptions{
-		Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory, OmitParity: options.OmitParity, OnChunk: options.OnChunk,
-		OnRoot: options.onRoot, UploadedParity: uploaded,
-		OnScan: func(summary source.ScanSummary) error { return c.checkSpace(ctx, input, options, summary.Size) },
-	}
-	result, err := c.saveWithReceipts(ctx, input, options, fileOptions)
+	result, err := c.saveWithReceipts(ctx, input, options, c.newFileOptions(ctx, input, options, uploaded))
 	if err != nil {
 		return PutResult{}, err
 	}
 	c.replaceUploadedParity(ctx, uploaded, options.Publisher, &result)
 	return result, nil
+}
+
+func (c *Client) newFileOptions(ctx context.Context, input uploadSource, options PutOptions, uploaded *ingest.UploadedParity) ingest.PutOptions {
+	return ingest.PutOptions{
+		Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory, OmitParity: options.OmitParity, OnChunk: options.OnChunk,
+		OnRoot: options.onRoot, UploadedParity: uploaded,
+		OnScan: func(summary source.ScanSummary) error { return c.checkSpace(ctx, input, options, summary.Size) },
+	}
 }
 
 // replaceUploadedParity covers the takedowns that the backend knows, and adds the outcome to result.
@@ -155,6 +188,61 @@ func (c *Client) replaceParityForNewTakedowns(ctx context.Context, uploaded *ing
 		return
 	}
 	c.replaceUploadedParity(ctx, uploaded, publisher, result)
+}
+
+// putOnto implements PutOptions.Onto.
+func (c *Client) putOnto(ctx context.Context, input uploadInput, options PutOptions) (result PutResult, err error) {
+	if options.Name != "" || options.Onto == "" {
+		return result, fmt.Errorf("%w: Remove needs Onto, and Onto excludes Name", ErrInvalidUpdate)
+	}
+	request := update.Request{Onto: options.Onto, IsFileTarget: input.reader != nil, Remove: options.Remove, Metadata: options.Metadata}
+	if !options.DryRun {
+		request.Publisher = options.Publisher
+		_, nameErr := c.newPublication("name", options.Publisher, nil) // Any name needs a certified key.
+		if err := cmp.Or(upload.CheckPublisher(c.network, options.Publisher), nameErr); err != nil {
+			return result, err
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	started, err := update.Start(ctx, c.resolver, c.getCatalog(), request)
+	if err != nil {
+		return result, err
+	}
+	var updated update.Result
+	if addition := input.newAdditionSource(&started.Addition); !options.DryRun {
+		result, updated, err = c.saveUpdate(ctx, started, addition, options)
+	} else if result, err = addition.preview(ctx, options); err == nil {
+		updated, err = started.Preview()
+	}
+	if err != nil {
+		return PutResult{}, err
+	}
+	return PutResult{
+		CID: updated.CID, Size: updated.Size, Publisher: updated.Publisher, Name: updated.Name, Edition: updated.Edition, Update: &updated.Summary,
+		ExcludedCount: result.ExcludedCount, ParitySize: result.ParitySize + updated.ParitySize,
+		ParityErr: cmp.Or(result.ParityErr, updated.ParityErr), ReceiptErr: updated.ReceiptErr,
+	}, nil
+}
+
+// saveUpdate returns the results of addition and of the publication.
+func (c *Client) saveUpdate(ctx context.Context, started *update.Update, addition uploadSource, options PutOptions) (added PutResult, updated update.Result, err error) {
+	uploaded := new(ingest.UploadedParity)
+	fileOptions := c.newFileOptions(ctx, addition, options, uploaded)
+	var journal *receipts.Journal
+	if options.ReceiptDirectory != "" {
+		journal = receipts.OpenJournal(options.ReceiptDirectory, c.network.ID)
+		defer journal.Close()
+		fileOptions.Journal = journal
+	}
+	if added, err = addition.save(ctx, c.backend, options, fileOptions); err != nil {
+		return added, updated, err
+	}
+	if updated, err = started.Publish(ctx, c.backend, fileOptions, journal); err == nil {
+		uploaded.ExtendedRoot = updated.GetScope()
+		c.replaceParityForNewTakedowns(ctx, uploaded, options.Publisher, &added)
+	}
+	return added, updated, err
 }
 
 func (c *Client) saveWithReceipts(ctx context.Context, input uploadSource, options PutOptions, fileOptions ingest.PutOptions) (PutResult, error) {

@@ -22,9 +22,11 @@ import (
 const uploadGCPercent = 800
 
 type putCommand struct {
-	Path string       `arg:"" type:"path" help:"File or directory to store, or - for standard input."`
-	Name entryName    `placeholder:"NAME" help:"Publish it as the latest edition of PUBLISHER/NAME."`
-	Meta metadataFlag `placeholder:"KEY=VALUE" help:"Describe it in the catalog, with a key such as title, creator, date or license. Repeatable."`
+	Path   string       `arg:"" optional:"" type:"path" help:"File or directory to store, or - for standard input. Only --onto can do without."`
+	Onto   ontoFlag     `xor:"name" placeholder:"PUBLISHER/NAME[/DIRECTORY]" help:"Publish the name's latest edition with this file, or this directory's entries, added to DIRECTORY. For standard input, name the file."`
+	Remove removeFlag   `placeholder:"PATH" help:"With --onto, remove this file or directory, which is relative to DIRECTORY unless it starts with a slash. Repeatable."`
+	Name   entryName    `xor:"name" placeholder:"NAME" help:"Publish it as the latest edition of PUBLISHER/NAME."`
+	Meta   metadataFlag `placeholder:"KEY=VALUE" help:"Describe it in the catalog, with a key such as title, creator, date or license. Repeatable."`
 	clientFlags
 	publisherKeyFlag
 	receiptDirectoryFlag
@@ -59,6 +61,9 @@ type receiptOutput struct {
 }
 
 func (cmd *putCommand) Run(ctx context.Context, c *console) error {
+	if err := cmd.checkArguments(); err != nil {
+		return err
+	}
 	exclusions, excludeErr := expandPatterns(ctx, source.AddTrimmedExclusions(cmd.Exclude), cmd.convertExcludedPath)
 	if err := source.CheckConvertedExclusions(cmd.Path, cmd.Exclude, exclusions); err != nil {
 		return newUsageError("--exclude: %w", err)
@@ -67,6 +72,7 @@ func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 	options := lumen.PutOptions{
 		Name: string(cmd.Name), Metadata: cmd.Meta, ReceiptDirectory: cmd.ReceiptDirectory, StateDirectories: []string{cmd.PeerDirectory}, AllowOwnerOnly: cmd.AllowOwnerOnly,
 		Exclude: exclusions, Include: inclusions, OmitParity: !cmd.Parity, DisableIgnoreFiles: cmd.NoIgnoreFiles,
+		Onto: string(cmd.Onto), Remove: cmd.Remove, DryRun: cmd.DryRun,
 	}
 	run := cmd.upload
 	if cmd.DryRun {
@@ -78,8 +84,10 @@ func (cmd *putCommand) Run(ctx context.Context, c *console) error {
 	}
 	_, isScanError := errors.AsType[*lumen.ScanError](err)
 	switch {
-	case errors.Is(err, path.ErrBadPattern):
+	case errors.Is(err, path.ErrBadPattern), errors.Is(err, lumen.ErrInvalidUpdate):
 		return newUsageError("%w", err)
+	case errors.Is(err, lumen.ErrPathConflict):
+		return fmt.Errorf("%w\n(--onto names the directory that receives the entries; --remove PATH removes the collection's entry first; --include PATTERN keeps two spellings)", err)
 	case errors.Is(err, source.ErrAmbiguousPattern):
 		return newUsageError("--exclude: %w\n(rewrite the pattern relative to the tree, and move it to the tree's .lumenignore; add that entry's path to exclude it too; check with --dry-run)", err)
 	case errors.Is(err, lumen.ErrPrivateKey):
@@ -177,12 +185,7 @@ func (cmd *putCommand) upload(ctx context.Context, c *console, options lumen.Put
 	progress := c.startProgress("Saved")
 	options.OnProgress = progress.doneBytes.Store
 	options.OnScan = progress.totalBytes.Store
-	var result lumen.PutResult
-	if cmd.Path == "-" {
-		result, err = client.Put(ctx, os.Stdin, options)
-	} else {
-		result, err = client.PutPath(ctx, cmd.Path, options)
-	}
+	result, err := cmd.putInput(ctx, client, options)
 	progress.stop()
 	if err != nil {
 		return err
@@ -203,7 +206,9 @@ func (cmd *putCommand) upload(ctx context.Context, c *console, options lumen.Put
 		output.CatalogError = result.CatalogErr.Error()
 		c.printNote("The upload is saved, but not in the catalog: %v (`lumen catalog add` records it later).", result.CatalogErr)
 	}
-	if result.Name != "" {
+	if result.Update != nil {
+		reportUpdate(c, result)
+	} else if result.Name != "" {
 		c.printNote("Published edition %d of %s/%s.", result.Edition, result.Publisher, result.Name)
 	}
 	if c.isJSON {
@@ -212,7 +217,14 @@ func (cmd *putCommand) upload(ctx context.Context, c *console, options lumen.Put
 	return c.printResult(nil, "%s\n", result.CID)
 }
 
-// preview needs neither a network nor a publisher key.
+func (cmd *putCommand) putInput(ctx context.Context, client *lumen.Client, options lumen.PutOptions) (lumen.PutResult, error) {
+	if cmd.Path == "-" {
+		return client.Put(ctx, os.Stdin, options)
+	}
+	return client.PutPath(ctx, cmd.Path, options)
+}
+
+// preview needs no publisher key, and a network only for --onto.
 func (cmd *putCommand) preview(ctx context.Context, c *console, options lumen.PutOptions) (err error) {
 	entries := &deferredList[lumen.Entry, entryOutput]{console: c, name: "entries", convert: newEntryOutput}
 	text := bufio.NewWriter(c.stdout)
@@ -221,9 +233,12 @@ func (cmd *putCommand) preview(ctx context.Context, c *console, options lumen.Pu
 		options.OnEntry = entries.add
 	}
 	var result lumen.PutResult
-	if cmd.Path == "-" {
+	switch {
+	case cmd.Onto != "":
+		result, err = cmd.previewUpdate(ctx, c, options)
+	case cmd.Path == "-":
 		result, err = lumen.Preview(ctx, os.Stdin)
-	} else {
+	default:
 		result, err = lumen.PreviewPath(ctx, cmd.Path, options)
 	}
 	switch {
@@ -231,6 +246,9 @@ func (cmd *putCommand) preview(ctx context.Context, c *console, options lumen.Pu
 		return err
 	case c.isJSON:
 		return entries.finish(putSummary{PutResult: result, IsDryRun: true})
+	}
+	if result.Update != nil {
+		fmt.Fprintf(text, "Entries %s.\n", describeChanges(result.Update))
 	}
 	fmt.Fprintf(text, "Would publish %d bytes (%s). Excluded entries: %d. Nothing was sent.\n%s\n", result.Size, formatSize(result.Size), result.ExcludedCount, result.CID)
 	return text.Flush()

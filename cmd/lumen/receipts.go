@@ -79,6 +79,10 @@ func (cmd *verifyReceiptsCommand) Run(c *console) error {
 	if err != nil {
 		return err
 	}
-	return c.printResult(summary, "%s: each of %d chunks has valid receipts from at least %d nodes (%d receipts, %d nodes in all).\n",
-		summary.CID, summary.ChunkCount, lumen.ReplicaCount, summary.ReceiptCount, summary.SignerCount)
+	var restriction string
+	if summary.Base.IsManifest {
+		restriction = fmt.Sprintf(" that it adds to %s", summary.Base)
+	}
+	return c.printResult(summary, "%s: each of %d chunks%s has valid receipts from at least %d nodes (%d receipts, %d nodes in all).\n",
+		summary.CID, summary.ChunkCount, restriction, lumen.ReplicaCount, summary.ReceiptCount, summary.SignerCount)
 }

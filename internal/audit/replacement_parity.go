@@ -254,5 +254,10 @@ func ReplaceUploadedParity(ctx context.Context, r *files.Resolver, uploaded *ing
 		u.RecordError(err)
 		uploaded.Scopes[index].Groups = slices.Concat(newGroups, scope.Groups)
 	}
-	return u.Finish(blocked.Err())
+	savedBytes, err := u.Finish(blocked.Err())
+	if err != nil || len(blocked) == 0 || !uploaded.ExtendedRoot.IsManifest {
+		return savedBytes, err
+	}
+	rootBytes, err := ReplaceBlockedParity(ctx, r, uploaded.ExtendedRoot, blocked, saver, options)
+	return savedBytes + rootBytes, cmp.Or(err, blocked.Err())
 }

@@ -50,7 +50,7 @@ func (c Client) Record(ctx context.Context, p Publication) (Entry, error) {
 	entry.CID = p.CID
 	entry.Size = p.Size
 	entry.Metadata = p.Metadata
-	entry.PublishedAt = time.Unix(max(time.Now().Unix(), 0), 0).UTC()
+	entry.PublishedAt = getPublicationTime()
 	if entry.Name == "" {
 		err = c.recordUnnamed(ctx, p, &entry)
 	} else {
@@ -61,6 +61,8 @@ func (c Client) Record(ctx context.Context, p Publication) (Entry, error) {
 	}
 	return entry, nil
 }
+
+func getPublicationTime() time.Time { return time.Unix(max(time.Now().Unix(), 0), 0).UTC() }
 
 func (e Entry) isRepeatedBy(next Entry) bool {
 	return e.CID == next.CID && e.PublicKey == next.PublicKey && e.Metadata == next.Metadata && !e.IsRevoked

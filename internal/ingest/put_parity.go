@@ -188,7 +188,11 @@ func (u *uploader) recordParity(size int, err error) {
 }
 
 // UploadedParity records the parity groups of an upload, whose lists a search may not find yet.
-type UploadedParity struct{ Scopes []UploadedScope }
+type UploadedParity struct {
+	Scopes []UploadedScope
+	// ExtendedRoot, unless it is zero, is a tree whose lists have the groups of an earlier edition.
+	ExtendedRoot manifest.CID
+}
 
 // UploadedScope has the parity groups of one manifest.
 type UploadedScope struct {
@@ -197,4 +201,4 @@ type UploadedScope struct {
 }
 
 // HasGroups reports whether the upload has encoded any parity.
-func (p *UploadedParity) HasGroups() bool { return len(p.Scopes) > 0 }
+func (p *UploadedParity) HasGroups() bool { return len(p.Scopes) > 0 || p.ExtendedRoot.IsManifest }

@@ -43,15 +43,19 @@ func (u *uploader) reportScan(summary source.ScanSummary) error {
 	return nil
 }
 
-// putNamedFile saves a file that the caller has named, which can also be a pipe or a device.
-func (u *uploader) putNamedFile(path string) (manifest.Content, error) {
-	file, err := source.RunInterruptibly(u.ctx, func() (*os.File, error) {
+// openNamedFile opens a file that the caller has named, which can also be a pipe or a device.
+func (u *uploader) openNamedFile(path string) (*os.File, error) {
+	return source.RunInterruptibly(u.ctx, func() (*os.File, error) {
 		file, err := os.Open(path)
 		if err == nil {
 			context.AfterFunc(u.ctx, func() { _ = file.Close() }) // The caller may have stopped waiting.
 		}
 		return file, err
 	})
+}
+
+func (u *uploader) putNamedFile(path string) (manifest.Content, error) {
+	file, err := u.openNamedFile(path)
 	if err != nil {
 		return manifest.Content{}, err
 	}

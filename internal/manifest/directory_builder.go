@@ -64,11 +64,23 @@ type DirectoryBuilder struct {
 	entries      []Entry
 	lastLink     Link // The chunk of the latest file in a directory manifest.
 	levels       []*indexLevel
+	omitsPages   bool
 }
 
 // NewDirectoryBuilder returns a builder that passes packs and manifests to save.
 func NewDirectoryBuilder(save SaveFunc) *DirectoryBuilder {
 	return &DirectoryBuilder{save: save, packSplitter: packSplitter, pageSplitter: pageSplitter}
+}
+
+// NewPackBuilder returns a builder that saves only packs, and keeps its entries for [DirectoryBuilder.FinishPacks].
+func NewPackBuilder(save SaveFunc) *DirectoryBuilder {
+	return &DirectoryBuilder{save: save, packSplitter: packSplitter, omitsPages: true}
+}
+
+// FinishPacks saves the last pack of a result of NewPackBuilder, and returns all entries.
+func (b *DirectoryBuilder) FinishPacks() ([]Entry, error) {
+	err := b.flushPack()
+	return b.entries, err
 }
 
 // Add appends an entry. packedData, which is copied, is the content of a file of at most
@@ -113,17 +125,24 @@ func (b *DirectoryBuilder) flushPack() error {
 	return nil
 }
 
-func (b *DirectoryBuilder) addEntry(entry Entry) error {
-	// The first entry of a manifest can repeat a directory and a link; maxWeight allows for that.
+// weighEntry bounds the encoded size of entry after preceding, and updates lastLink. The first entry of a manifest
+// can repeat a directory and a link; maxWeight allows for that.
+func weighEntry(entry Entry, preceding []Entry, lastLink *Link) int {
 	weight := entryOverhead + len(entry.Name) + len(entry.Target)
-	if count := len(b.entries); count > 0 && b.entries[count-1].Directory != entry.Directory {
+	if count := len(preceding); count > 0 && preceding[count-1].Directory != entry.Directory {
 		weight += directoryOverhead + len(entry.Directory)
 	}
-	if entry.Content.Size > 0 && entry.Content.Link != b.lastLink {
+	if entry.Content.Size > 0 && entry.Content.Link != *lastLink {
 		weight += linkOverhead
-		b.lastLink = entry.Content.Link
+		*lastLink = entry.Content.Link
 	}
-	if b.pageSplitter.startsChunk(entry.Position, weight) {
+	return weight
+}
+
+func weighPage(first Position) int { return pageOverhead + len(first.Directory) + len(first.Name) }
+
+func (b *DirectoryBuilder) addEntry(entry Entry) error {
+	if !b.omitsPages && b.pageSplitter.startsChunk(entry.Position, weighEntry(entry, b.entries, &b.lastLink)) {
 		if err := b.addPage(0, &Manifest{Type: TypeDirectory, Entries: b.entries}); err != nil {
 			return err
 		}
@@ -146,7 +165,7 @@ func (b *DirectoryBuilder) addPage(levelIndex int, m *Manifest) error {
 	}
 	level := b.levels[levelIndex]
 	first, _ := m.GetPositionRange()
-	if level.splitter.startsChunk(first, pageOverhead+len(first.Directory)+len(first.Name)) {
+	if level.splitter.startsChunk(first, weighPage(first)) {
 		if err := b.addPage(levelIndex+1, &Manifest{Type: TypeIndex, Pages: level.pages}); err != nil {
 			return err
 		}

@@ -63,6 +63,8 @@ type Builder struct {
 	OnGroup func(Group)
 	// OnUnderprotected, if set, receives each chunk of Add that ends with fewer than MinParityCount parity chunks.
 	OnUnderprotected func(member Ref, parityCount int)
+	// Margin, if set, is that of a tree which the chunks extend. Every chunk then joins a group, whatever its size.
+	Margin int
 
 	list       List
 	seen       map[chunk.Key]bool
@@ -127,7 +129,9 @@ func (b *Builder) Add(key chunk.Key, data []byte) error {
 	return err
 }
 
-func (b *Builder) isAffordable(member deferredChunk) bool { return int64(len(member.data)) <= b.budget }
+func (b *Builder) isAffordable(member deferredChunk) bool {
+	return b.Margin > 0 || int64(len(member.data)) <= b.budget
+}
 
 func (b *Builder) encodeDeferred(shardSize int) {
 	if b.sums == nil {
@@ -177,7 +181,7 @@ func (b *Builder) resetGroup() {
 // CloseGroup saves as many parity chunks of the open group as the budget allows.
 func (b *Builder) CloseGroup() error {
 	defer b.resetGroup()
-	if b.totalBytes <= chunk.MaxSize {
+	if b.totalBytes <= chunk.MaxSize && b.Margin == 0 {
 		for _, member := range b.deferred {
 			b.reportUnderprotected(0, Ref{Key: member.key, Size: len(member.data)})
 		}
@@ -186,6 +190,9 @@ func (b *Builder) CloseGroup() error {
 	b.encodeAffordable()
 	shardSize := int64(max(Group{Members: b.members}.getShardSize(), 1))
 	parityCount := min(countParity(int64(len(b.members))), max(b.budget, 0)/shardSize)
+	if b.Margin > 0 {
+		parityCount = b.countUpdateParity(shardSize)
+	}
 	b.reportUnderprotected(int(parityCount), b.members...)
 	if parityCount == 0 {
 		return nil

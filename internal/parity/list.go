@@ -28,6 +28,8 @@ type List struct {
 	Groups        []Group                `cbor:"4,keyasint,omitempty"`
 	// Pages has the copies of further lists, which have only groups.
 	Pages [][CopyCount]Ref `cbor:"5,keyasint,omitempty"`
+	// Inherited is set in the list of an edition that extends another.
+	Inherited *Inheritance `cbor:"7,keyasint,omitempty"`
 }
 
 // encodedList adds Group.ZeroedRanges, for which the array of a group has no element.

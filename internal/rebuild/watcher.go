@@ -115,9 +115,26 @@ func (w *watcher) visitChunk(ctx context.Context, own parity.Ref) {
 	if other := w.findOtherCopy(ctx, own, list); other.Size > 0 {
 		w.startProbe(ctx, target{Ref: other, kind: listTarget, source: own})
 	}
-	w.probeGroups(ctx, list.Groups)
-	for _, index := range w.Random.Perm(len(list.Pages)) {
-		w.visitPage(ctx, list.Pages[index])
+	added, inherited := list.SplitInherited()
+	w.probeGroups(ctx, added.Groups)
+	for _, index := range w.Random.Perm(len(added.Pages)) {
+		w.visitPage(ctx, added.Pages[index], w.probeGroups)
+	}
+	w.probeInheritedGroup(ctx, inherited)
+}
+
+// probeInheritedGroup probes one random group. The holders of an earlier edition's list watch them all, and doing
+// so for each edition would take time quadratic in their number.
+func (w *watcher) probeInheritedGroup(ctx context.Context, inherited parity.List) {
+	probeOne := func(ctx context.Context, groups []parity.Group) {
+		if len(groups) > 0 {
+			w.probeGroups(ctx, groups[w.Random.IntN(len(groups)):][:1])
+		}
+	}
+	if len(inherited.Pages) > 0 && w.Random.IntN(inherited.CountGroups()) >= len(inherited.Groups) {
+		w.visitPage(ctx, inherited.Pages[w.Random.IntN(len(inherited.Pages))], probeOne)
+	} else {
+		probeOne(ctx, inherited.Groups)
 	}
 }
 
@@ -141,13 +158,13 @@ func (w *watcher) findOtherCopy(ctx context.Context, own parity.Ref, list *parit
 	return other
 }
 
-func (w *watcher) visitPage(ctx context.Context, copies [parity.CopyCount]parity.Ref) {
+func (w *watcher) visitPage(ctx context.Context, copies [parity.CopyCount]parity.Ref, probeGroups func(context.Context, []parity.Group)) {
 	for index, ref := range copies {
 		w.startProbe(ctx, target{Ref: ref, kind: pageTarget, source: copies[(index+1)%len(copies)]})
 	}
 	for _, ref := range copies {
 		if page, err := w.fetchList(ctx, ref); err == nil {
-			w.probeGroups(ctx, page.Groups)
+			probeGroups(ctx, page.Groups)
 			return
 		}
 	}

@@ -31,6 +31,8 @@ type header struct {
 	Format  int          `json:"lumen_receipts"`
 	Network hexBytes     `json:"network"`
 	CID     manifest.CID `json:"cid"`
+	// Base is set for an [Update].
+	Base *manifest.CID `json:"base,omitempty"`
 }
 
 // record is a line of a journal or a bundle.

@@ -82,9 +82,16 @@ func (j *Journal) Add(result upload.Result, manifestData []byte) {
 }
 
 // Commit durably stores the journal as the bundle of cid. If it fails, an earlier bundle stays.
-func (j *Journal) Commit(cid manifest.CID) error {
+func (j *Journal) Commit(cid manifest.CID) error { return j.CommitUpdate(cid, nil) }
+
+// CommitUpdate is Commit for the journal followed by update, which may be nil. It can be called again for another CID.
+// The bundle of an update replaces none, because that may be of a whole upload.
+func (j *Journal) CommitUpdate(cid manifest.CID, update *Update) error {
+	if _, err := os.Stat(GetBundlePath(j.directory, j.network, cid)); err == nil && update != nil {
+		return nil
+	}
 	if j.err == nil {
-		j.err = j.storeBundle(cid)
+		j.err = j.storeBundle(cid, update)
 	}
 	if j.err != nil {
 		return fmt.Errorf("store receipts in %s: %w", j.directory, j.err)
@@ -92,9 +99,9 @@ func (j *Journal) Commit(cid manifest.CID) error {
 	return nil
 }
 
-func (j *Journal) storeBundle(cid manifest.CID) error {
+func (j *Journal) storeBundle(cid manifest.CID, update *Update) error {
 	bundlePath, temporaryPath := GetBundlePath(j.directory, j.network, cid), j.file.Name()+disk.TemporarySuffix
-	err := j.writeBundle(temporaryPath, cid)
+	err := j.writeBundle(temporaryPath, cid, update)
 	if err == nil {
 		err = os.Rename(temporaryPath, bundlePath)
 	}
@@ -104,14 +111,22 @@ func (j *Journal) storeBundle(cid manifest.CID) error {
 	return disk.OS.SyncDirectory(filepath.Dir(bundlePath))
 }
 
-func (j *Journal) writeBundle(path string, cid manifest.CID) error {
+func (j *Journal) writeBundle(path string, cid manifest.CID, update *Update) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
 	output := bufio.NewWriter(file)
-	err = json.NewEncoder(output).Encode(header{Format: formatVersion, Network: j.network[:], CID: cid})
+	first := header{Format: formatVersion, Network: j.network[:], CID: cid}
+	if update != nil {
+		first.Format = updateFormatVersion
+		first.Base = &update.Base
+	}
+	err = json.NewEncoder(output).Encode(first)
 	_, copyErr := io.Copy(output, io.NewSectionReader(j.file, 0, math.MaxInt64))
+	if update != nil {
+		err = cmp.Or(err, update.writeRecords(output))
+	}
 	return cmp.Or(err, copyErr, output.Flush(), file.Sync(), file.Close())
 }
 

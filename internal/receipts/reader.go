@@ -25,8 +25,9 @@ func newBundleReader(input io.Reader) (*bundleReader, error) {
 	switch {
 	case r.header.Format == 0:
 		return nil, r.wrapError(errors.Join(errors.New("expected the header that `lumen receipts export` writes"), r.scanner.Err()))
-	case r.header.Format != formatVersion:
-		return nil, r.wrapError(fmt.Errorf("format is %d, this build reads format %d", r.header.Format, formatVersion))
+	case r.header.Format == updateFormatVersion && r.header.Base != nil && err == nil:
+	case r.header.Format != formatVersion || r.header.Base != nil:
+		return nil, r.wrapError(fmt.Errorf("format is %d, this build reads format %d, and format %d with a base", r.header.Format, formatVersion, updateFormatVersion))
 	case err != nil:
 		return nil, r.wrapError(err)
 	}
@@ -71,7 +72,7 @@ func Read(bundle io.Reader) iter.Seq2[upload.Result, error] {
 		reader, err := newBundleReader(bundle)
 		if err == nil {
 			err = reader.visitRecords(func(result upload.Result, _ []byte) error {
-				if !yield(result, nil) {
+				if !reader.header.isBaseRecord(result) && !yield(result, nil) {
 					return errStop
 				}
 				return nil

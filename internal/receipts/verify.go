@@ -18,6 +18,8 @@ type Summary struct {
 	ReceiptCount int          `json:"receipt_count"`
 	// SignerCount is the number of distinct nodes among all receipts.
 	SignerCount int `json:"signer_count"`
+	// Base is set for the bundle of an update, which proves only the chunks that Base lacks.
+	Base manifest.CID `json:"base,omitzero"`
 }
 
 // Verify checks, without using the network, that every chunk of the bundle's CID has valid
@@ -34,12 +36,19 @@ func Verify(network identity.NetworkID, bundle io.Reader) (Summary, error) {
 	signers := make(map[identity.PublicKey]bool)
 	// A chunk enters completeSizes only after all of its children have.
 	completeSizes := make(map[manifest.CID]int)
+	inherited := make(baseChunks)
+	if reader.header.Base != nil {
+		summary.Base = *reader.header.Base
+	}
 	err = reader.visitRecords(func(result upload.Result, manifestData []byte) error {
+		if reader.header.isBaseRecord(result) {
+			return inherited.addManifest(summary.Base, result, manifestData)
+		}
 		if err := verifyReceipts(network, result); err != nil {
 			return err
 		}
 		if manifestData != nil {
-			if err := verifyManifest(result, manifestData, completeSizes); err != nil {
+			if err := verifyManifest(result, manifestData, completeSizes, inherited); err != nil {
 				return err
 			}
 		}
@@ -60,7 +69,7 @@ func Verify(network identity.NetworkID, bundle io.Reader) (Summary, error) {
 	return summary, nil
 }
 
-func verifyManifest(result upload.Result, data []byte, completeSizes map[manifest.CID]int) error {
+func verifyManifest(result upload.Result, data []byte, completeSizes map[manifest.CID]int, inherited baseChunks) error {
 	if len(data) != result.Size || chunk.Sum(data) != result.Key {
 		return fmt.Errorf("manifest does not match key %s and size %d", result.Key, result.Size)
 	}
@@ -69,7 +78,7 @@ func verifyManifest(result upload.Result, data []byte, completeSizes map[manifes
 		return err
 	}
 	for _, link := range m.ListLinks() {
-		if completeSizes[link.CID] != link.Size {
+		if completeSizes[link.CID] != link.Size && inherited[link.CID] != link.Size {
 			return fmt.Errorf("manifest %s lists chunk %s, which has no receipts on an earlier line", result.Key, link.CID.Key)
 		}
 	}

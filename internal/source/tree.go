@@ -37,6 +37,8 @@ type Tree struct {
 	root  *os.Root
 	selector
 	scanned scannedEntries
+	// OnScan, if set, receives each entry that Scan accepts, in order.
+	OnScan func(*Entry)
 }
 
 // directoryScope is what an entry inherits from its ancestors.
@@ -75,6 +77,8 @@ func (t *Tree) Scan(ctx context.Context) (summary ScanSummary, err error) {
 		t.scanned.add(source)
 		if source.err != nil {
 			scanErr.add(source.getFinding())
+		} else if t.OnScan != nil {
+			t.OnScan(source)
 		}
 		return nil
 	})
