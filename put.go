@@ -60,6 +60,9 @@ type PutOptions struct {
 	OnEntry func(Entry)
 	// OnChunk, if set, receives each saved chunk except parity, the root last. Calls do not overlap.
 	OnChunk func(SavedChunk)
+	// OnDrop, if set, receives the edition that an upload with Name has replaced, if the upload lacks most of its
+	// paths. That is estimated from a sample, and not reported if the earlier edition is slow to read.
+	OnDrop func(previous CatalogEntry)
 	// OnProgress, if set, receives the content bytes saved so far. Calls do not overlap.
 	OnProgress func(savedBytes int64)
 

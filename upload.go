@@ -97,8 +97,31 @@ func (c *Client) putInput(ctx context.Context, input uploadInput, options PutOpt
 		return c.putOnto(ctx, input, options)
 	case options.DryRun:
 		return input.newSource().preview(ctx, options)
+	case options.OnDrop != nil && options.Name != "" && options.Publisher != nil:
+		return c.putAndReportDrop(ctx, input.newSource(), options)
 	}
 	return c.putAndRecord(ctx, input.newSource(), options)
+}
+
+func (c *Client) putAndReportDrop(ctx context.Context, input uploadSource, options PutOptions) (PutResult, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	detector := update.StartDropDetector(ctx, c.resolver, c.getCatalog(), options.Publisher.Name(), options.Name)
+	onEntry := options.OnEntry
+	options.OnEntry = func(entry Entry) {
+		detector.AddPath(entry.Path)
+		if onEntry != nil {
+			onEntry(entry)
+		}
+	}
+	result, err := c.putAndRecord(ctx, input, options)
+	if err != nil {
+		return result, err
+	}
+	if previous, isDropped := detector.FindDroppedEdition(); isDropped {
+		options.OnDrop(previous)
+	}
+	return result, nil
 }
 
 // putAndRecord is put, followed by the catalog entry, which is prepared while the last chunks are saved.

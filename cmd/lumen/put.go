@@ -47,6 +47,8 @@ type putSummary struct {
 	ParityError  string `json:"parity_error,omitempty"`
 	CatalogError string `json:"catalog_error,omitempty"`
 	IsDryRun     bool   `json:"dry_run,omitempty"`
+	// DroppedEdition is the previous edition, if the upload lacks most of its paths.
+	DroppedEdition uint64 `json:"dropped_edition,omitempty"`
 }
 
 type chunkOutput struct {
@@ -185,6 +187,8 @@ func (cmd *putCommand) upload(ctx context.Context, c *console, options lumen.Put
 	progress := c.startProgress("Saved")
 	options.OnProgress = progress.doneBytes.Store
 	options.OnScan = progress.totalBytes.Store
+	var dropped lumen.CatalogEntry
+	options.OnDrop = func(previous lumen.CatalogEntry) { dropped = previous }
 	result, err := cmd.putInput(ctx, client, options)
 	progress.stop()
 	if err != nil {
@@ -193,7 +197,7 @@ func (cmd *putCommand) upload(ctx context.Context, c *console, options lumen.Put
 	if result.ExcludedCount > 0 {
 		c.printNote("Excluded entries: %d.", result.ExcludedCount)
 	}
-	output := putSummary{PutResult: result}
+	output := putSummary{PutResult: result, DroppedEdition: dropped.Edition}
 	if result.ReceiptErr != nil {
 		output.ReceiptError = result.ReceiptErr.Error()
 		c.printNote("The upload is saved, but its receipts are not kept: %v (repeat the command with another --receipt-dir to get them).", result.ReceiptErr)
@@ -210,6 +214,10 @@ func (cmd *putCommand) upload(ctx context.Context, c *console, options lumen.Put
 		reportUpdate(c, result)
 	} else if result.Name != "" {
 		c.printNote("Published edition %d of %s/%s.", result.Edition, result.Publisher, result.Name)
+	}
+	if dropped.Edition > 0 {
+		c.printNote("It lacks most files of edition %d, because --name replaces the whole collection. To add to that instead, run "+
+			"`lumen catalog add %s --name NAME`, and then `lumen put PATH --onto PUBLISHER/NAME`.", dropped.Edition, dropped.CID)
 	}
 	if c.isJSON {
 		return chunks.finish(output)

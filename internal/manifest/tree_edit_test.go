@@ -73,7 +73,9 @@ func TestEditMatchesMap(t *testing.T) {
 			added[path] = Entry{Position: NewPosition(path), Type: EntrySymlink, Target: fmt.Sprint(random.IntN(2), strings.Repeat("t", 4000))}
 		}
 		for path := range model {
-			isRemoved := slices.ContainsFunc(removedPaths, func(removed string) bool { return path == removed || strings.HasPrefix(path, removed) && path[len(removed)] == '/' })
+			isRemoved := slices.ContainsFunc(removedPaths, func(removed string) bool {
+				return path == removed || strings.HasPrefix(path, removed) && path[len(removed)] == '/'
+			})
 			if _, isAdded := added[path]; isRemoved && !isAdded {
 				delete(model, path)
 				expected.RemovedCount++

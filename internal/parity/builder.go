@@ -190,7 +190,7 @@ func (b *Builder) CloseGroup() error {
 	b.encodeAffordable()
 	shardSize := int64(max(Group{Members: b.members}.getShardSize(), 1))
 	parityCount := min(countParity(int64(len(b.members))), max(b.budget, 0)/shardSize)
-	if b.Margin > 0 {
+	if b.Margin > 0 && len(b.members) > 0 {
 		parityCount = b.countUpdateParity(shardSize)
 	}
 	b.reportUnderprotected(int(parityCount), b.members...)
