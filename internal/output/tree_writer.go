@@ -32,7 +32,8 @@ type treeWriter struct {
 
 	// These belong to the goroutine that walks the tree.
 	cursor           *localfs.Cursor
-	packTask         *task // Files of one pack that have not been requested yet.
+	packTask         *task // Files of the latest pack that have not been requested yet.
+	otherPacks       *pendingPacks
 	unnamedSkipCount int64
 
 	skipMutex          sync.Mutex
@@ -42,7 +43,7 @@ type treeWriter struct {
 }
 
 func newTreeWriter(d *downloader, root *os.Root, old *oldCopy) *treeWriter {
-	return &treeWriter{downloader: d, root: root, old: old, cursor: localfs.NewCursor(root), packTask: new(task), skipped: make(map[*outputFile]bool)}
+	return &treeWriter{downloader: d, root: root, old: old, cursor: localfs.NewCursor(root), packTask: new(task), otherPacks: newPendingPacks(), skipped: make(map[*outputFile]bool)}
 }
 
 func newOutputFile(item files.Item, position manifest.Position, exists bool) *outputFile {
@@ -115,11 +116,28 @@ func (w *treeWriter) addFile(file *outputFile, item files.Item) error {
 // addPackedFile adds a file to the task that fetches the part of a pack that its files span.
 func (w *treeWriter) addPackedFile(file *outputFile, item files.Item) error {
 	e, err := w.resolver.FindAllowedExtent(w.window.Context, item, 0)
+	if err == nil && e.Link != w.packTask.Link {
+		err = w.switchPack(e.Link)
+	}
 	if err == nil && !w.canExtendPackTask(e) {
-		err = w.flushPack()
+		err = w.startPackTask()
 	}
 	if err == nil {
 		w.packTask.addSpan(e, file, 0)
+	}
+	return err
+}
+
+// switchPack makes the task of pack the current one. The previous one waits, unless it has reached the end of its pack.
+func (w *treeWriter) switchPack(pack manifest.Link) (err error) {
+	if t := w.packTask; t.Offset+t.Length < t.Link.Size {
+		w.otherPacks.addTask(t)
+	} else {
+		err = w.startPackTask()
+	}
+	w.packTask = w.otherPacks.takeTask(pack)
+	for err == nil && w.otherPacks.isOverLimit() {
+		err = w.startDiskTask(w.otherPacks.takeOldestTask())
 	}
 	return err
 }
@@ -137,7 +155,17 @@ func (w *treeWriter) addWrittenBytes(file *outputFile, byteCount int64) {
 	}
 }
 
+// flushPack starts the tasks of all packs.
 func (w *treeWriter) flushPack() error {
+	for w.otherPacks.tasks.Len() > 0 {
+		if err := w.startDiskTask(w.otherPacks.takeOldestTask()); err != nil {
+			return err
+		}
+	}
+	return w.startPackTask()
+}
+
+func (w *treeWriter) startPackTask() error {
 	t := w.packTask
 	if len(t.spans) == 0 {
 		return nil

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/backend/archivetest"
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/upload"
@@ -70,6 +72,12 @@ type faultyBackend struct {
 	backend.Backend
 	beforeSave  func(data []byte) error
 	beforeWrite func() error
+	fetchCount  atomic.Int64
+}
+
+func (b *faultyBackend) StartFetch(ctx context.Context, request download.Request) <-chan download.Result {
+	b.fetchCount.Add(1)
+	return b.Backend.StartFetch(ctx, request)
 }
 
 func (b *faultyBackend) SaveChunk(ctx context.Context, data []byte, publisher *lumen.Publisher) (upload.Result, error) {
@@ -245,5 +253,32 @@ func TestNodesRebuildAddedChunk(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		a.RequireIntactReplicas("new", lumen.ReplicaCount)
+	})
+}
+
+// The files of two packs alternate.
+func TestDownloadFetchesEachPackOnce(t *testing.T) {
+	const entryCount, fileSize = 200, 2000
+	archivetest.Run(t, 6, nil, func(t *testing.T, a *archivetest.Archive) {
+		client, expected := a.NewClient(), make(map[string]string)
+		for first := range 2 {
+			contents := make(map[string]string)
+			for index := first; index < entryCount; index += 2 {
+				contents[fmt.Sprintf("%03d", index)] = string(a.MakeData(fileSize))
+			}
+			a.CID = must(putOnto(a, client, contents, lumen.PutOptions{})).CID
+			maps.Copy(expected, contents)
+		}
+		reader, faulty := newFaultyClient(a)
+		output := filepath.Join(t.TempDir(), "output")
+		must(reader.GetPath(t.Context(), a.CID, output, lumen.GetOptions{}))
+		for name, content := range expected {
+			if string(must(os.ReadFile(filepath.Join(output, name)))) != content {
+				t.Fatalf("%s has other content", name)
+			}
+		}
+		if count := faulty.fetchCount.Load(); count > 10 {
+			t.Errorf("%d fetches for a root and 2 packs, expected at most 10", count)
+		}
 	})
 }
