@@ -15,7 +15,7 @@ const (
 	// maxUpdateAttempts bounds the times that an update loses to other writers.
 	maxUpdateAttempts = 64
 	// reservationTimeout is how long an update waits for the entry of another writer's reservation. It doubles with
-	// each of the first maxBackoffCount conflicts, so that slow writers stop preempting each other.
+	// each of the first maxBackoffCount granted reservations, so that slow writers stop preempting each other.
 	reservationTimeout, maxBackoffCount = 2 * time.Second, 5
 	headPollInterval                    = 200 * time.Millisecond
 )
@@ -64,10 +64,11 @@ func (c Client) Update(ctx context.Context, publisher *identity.Publisher, name 
 // nameUpdate is one call of Client.Update.
 type nameUpdate struct {
 	Client
-	publication   Publication
-	template      Entry
-	revise        func(base Entry) (Revision, error)
-	conflictCount int
+	publication Publication
+	template    Entry
+	revise      func(base Entry) (Revision, error)
+	// attemptCount counts the update's reservations, and grantCount those that were granted.
+	attemptCount, grantCount int
 	// result is the last entry that the update has written or, without one, the entry that has its changes.
 	result     Entry
 	hasWritten bool
@@ -79,7 +80,7 @@ func (u *nameUpdate) readOwnHead(ctx context.Context) (Head, error) {
 
 // waitForIdleHead returns once no reservation is pending, or one has been for its timeout. That only avoids conflicts.
 func (u *nameUpdate) waitForIdleHead(ctx context.Context) (Head, error) {
-	timeout := reservationTimeout << min(u.conflictCount, maxBackoffCount)
+	timeout := reservationTimeout << min(u.grantCount, maxBackoffCount)
 	startTime := time.Now()
 	var pendingEdition uint64
 	var pendingSince time.Time
@@ -123,9 +124,7 @@ func (u *nameUpdate) runAttempt(ctx context.Context) (isDone bool, err error) {
 	if isUnchanged && current.Edition == head.LastEdition {
 		return u.confirmCurrent(ctx, head)
 	}
-	isDone, err = u.publishRevision(ctx, head, revision)
-	u.conflictCount++
-	return isDone, err
+	return u.publishRevision(ctx, head, revision)
 }
 
 // confirmCurrent takes a head that has the changes.
@@ -146,8 +145,9 @@ func (u *nameUpdate) isHighest(ctx context.Context, edition uint64) (bool, error
 // publishRevision takes the revision of head.
 func (u *nameUpdate) publishRevision(ctx context.Context, head Head, revision Revision) (isDone bool, err error) {
 	entry := u.template
-	// From the second conflict on, a random step separates the writers.
-	entry.Edition = head.LastEdition + 1 + rand.Uint64N(1<<min(max(u.conflictCount-1, 0), maxBackoffCount))
+	// Writers that reserve the same number can all be denied it, so after a conflict a random step separates them.
+	entry.Edition = head.LastEdition + 1 + rand.Uint64N(1<<min(2*u.attemptCount, maxBackoffCount))
+	u.attemptCount++
 	if entry.Edition > maxEdition {
 		return false, fmt.Errorf("%w: %s/%s has used all edition numbers", ErrInvalidName, entry.Publisher, entry.Name)
 	}
@@ -158,6 +158,7 @@ func (u *nameUpdate) publishRevision(ctx context.Context, head Head, revision Re
 	if err != nil || reserved.LastEdition != entry.Edition {
 		return false, err
 	}
+	u.grantCount++
 	if string(reserved.Statement) != string(head.Statement) {
 		if revision, err = u.reviseHead(reserved); err != nil {
 			return false, err

@@ -179,6 +179,21 @@ type Revision struct {
 	// Margin is that of parity.Builder. Added and Inherited cover the other chunks of the new tree.
 	Margin           int
 	Added, Inherited parity.List
+	// PagedGroups, and new groups of RegroupedChunks, which are stored already, become further pages of the list.
+	PagedGroups     []parity.Group
+	RegroupedChunks [][]byte
+}
+
+// saveListPages returns r.Added with the pages of r.PagedGroups and r.RegroupedChunks.
+func (r Revision) saveListPages(builder *parity.Builder) (parity.List, error) {
+	builder.Margin = r.Margin
+	for _, data := range r.RegroupedChunks {
+		if err := builder.Add(chunk.Sum(data), data); err != nil {
+			return parity.List{}, err
+		}
+	}
+	pages, err := builder.FinishPages(r.PagedGroups)
+	return parity.List{Groups: r.Added.Groups, Pages: append(pages, r.Added.Pages...)}, err
 }
 
 // SaveRevision saves the pages and, unless options.OmitParity is set, their parity and the new tree's lists. It fails
@@ -188,9 +203,13 @@ func SaveRevision(ctx context.Context, saver Saver, revision Revision, options P
 	scope := u.newScopeWriter()
 	scope.builder.Margin = revision.Margin
 	root, err := revision.SavePages(scope.save)
+	var added parity.List
+	if err == nil {
+		added, err = revision.saveListPages(u.newParityBuilder())
+	}
 	var lists [][]byte
 	if err == nil && !options.OmitParity {
-		lists, err = scope.builder.EncodeExtendedLists(scope.lastManifest, revision.Added, revision.Inherited)
+		lists, err = scope.builder.EncodeExtendedLists(scope.lastManifest, added, revision.Inherited)
 	}
 	if err == nil {
 		err = u.startListSaves(lists, scope.lastChildren)

@@ -250,13 +250,20 @@ func (b *Builder) SaveGroup(parityCount int) (group Group, err error) {
 // EncodeLists is Finish for the results of SaveGroup. Readers meet groups in the given order.
 func (b *Builder) EncodeLists(manifest []byte, groups []Group) ([][]byte, error) {
 	inlineCount := len(groups) % groupsPerPage
-	for b.list.Groups = range slices.Chunk(groups[inlineCount:], groupsPerPage) {
-		if err := b.savePage(); err != nil {
-			return nil, err
-		}
+	if err := b.savePages(groups[inlineCount:]); err != nil {
+		return nil, err
 	}
 	b.list.Groups = groups[:inlineCount]
 	return b.encodeCopies(manifest)
+}
+
+func (b *Builder) savePages(groups []Group) error {
+	for b.list.Groups = range slices.Chunk(groups, groupsPerPage) {
+		if err := b.savePage(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (b *Builder) saveChunk(data []byte) (Ref, error) {

@@ -47,6 +47,15 @@ func (b *Builder) FinishGroups() (List, error) {
 	return b.list, err
 }
 
+// FinishPages saves the last group, and then all groups of b and otherGroups as pages, of which the last can be short.
+func (b *Builder) FinishPages(otherGroups []Group) ([][CopyCount]Ref, error) {
+	if err := b.CloseGroup(); err != nil {
+		return nil, err
+	}
+	err := b.savePages(slices.Concat(b.list.Groups, otherGroups))
+	return b.list.Pages, err
+}
+
 // EncodeExtendedLists is Finish for a manifest whose chunks are in the groups of b, of added, and of an earlier
 // edition's list. That one's pages are not saved again, and stay first, since they cover most of the content.
 func (b *Builder) EncodeExtendedLists(manifest []byte, added, inherited List) ([][]byte, error) {

@@ -44,7 +44,7 @@ type encodedRanges struct {
 	Ranges     []Range
 }
 
-// CountGroups includes the groups of the list's pages.
+// CountGroups includes the groups of the list's pages, as if those were full.
 func (l List) CountGroups() int { return len(l.Groups) + len(l.Pages)*groupsPerPage }
 
 // Encode returns the chunks of the list's copies, which can be found by the key of its manifest.

@@ -72,7 +72,7 @@ func (u *Update) Publish(ctx context.Context, saver ingest.Saver, options ingest
 		return Result{}, fmt.Errorf("the update of %s/%s is not confirmed, and is safe to repeat: %w", u.publisher, u.name, err)
 	}
 	result := latest
-	if saved.CID == entry.CID {
+	if saved.CID == entry.CID || saved.CID.IsManifest && latest.Summary.Changes == (manifest.Changes{}) {
 		result = saved
 	}
 	result.Entry = entry
@@ -102,6 +102,9 @@ func (u *Update) savePages(ctx context.Context, saver ingest.Saver, options inge
 	}
 	revision := ingest.Revision{Added: u.Addition.Parity, Inherited: *cmp.Or(inherited, new(parity.List))}
 	revision.Margin = max(revision.Inherited.GetMargin(), revision.Added.GetMargin(), parity.MinParityCount)
+	if !options.OmitParity {
+		planRegrouping(ctx, u.resolver, &revision)
+	}
 	revision.SavePages = func(save manifest.SaveFunc) (manifest.Page, error) {
 		root, _, err := tree.Edit(u.removals, u.Addition.Entries, save)
 		return root, err
