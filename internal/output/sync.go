@@ -67,6 +67,7 @@ type mirror struct {
 	conflicts []manifest.Position
 
 	stagedNames map[string]bool
+	shardNames  [shardCount]string
 	completed   chan *outputFile
 
 	writtenCount, writtenSize, unchangedCount, deletedCount atomic.Int64

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -20,19 +22,38 @@ import (
 )
 
 const (
-	// stagedPrefix starts the name of each file that is staged, which continues with a hash of its path.
-	stagedPrefix = "file-"
+	// stagedPrefix starts the name of each staged file, which continues with a hash of its path, and that of each shard.
+	stagedPrefix = "staged-"
+	// shardCount directories hold the small files, because a directory admits one creation or rename at a time.
+	shardCount = 64
 	// maxCommitBatchSize bounds the files that one flush of the device covers, and those that wait for the next.
 	maxCommitBatchSize = 16 << 10
 	// maxSeparateSyncs is the largest batch that does not wait for the writes of other programs.
 	maxSeparateSyncs = 512
+	// maxConcurrentRenames is the number of directories that are updated at once.
+	maxConcurrentRenames = 4
 	// manifestLookahead is the number of changes whose manifests are loaded ahead.
 	manifestLookahead = 16
 )
 
-func getStagedName(change *changedEntry) string {
+// createStagedFile returns the file that replaces change, and creates its shard. Only a file outside the shards is resumed.
+func (m *mirror) createStagedFile(change *changedEntry) (*outputFile, error) {
 	sum := sha256.Sum256(append([]byte{byte(change.item.Type)}, change.position.Path()...))
-	return fmt.Sprintf("%s%x", stagedPrefix, sum[:16])
+	position := manifest.Position{Name: stagedPrefix + hex.EncodeToString(sum[:16])}
+	if change.item.Content.Size <= manifest.MaxPackedSize && !change.isIndexed {
+		shard := &m.shardNames[crc32.ChecksumIEEE([]byte(change.position.Directory))%shardCount]
+		if *shard == "" {
+			*shard = stagedPrefix + hex.EncodeToString(sum[16:24])
+			if err := m.root.Mkdir(*shard, 0o700); err != nil {
+				return nil, err
+			}
+		}
+		position.Directory = *shard
+	}
+	file := newOutputFile(change.item, position, position.Directory == "" && m.stagedNames[position.Name])
+	file.oldPosition = change.position
+	file.change = change
+	return file, nil
 }
 
 func isResumable(staging *os.Root, info fs.FileInfo) bool {
@@ -78,10 +99,10 @@ func (m *mirror) startChanges() error {
 			m.resolver.PrefetchFileManifest(m.window.Context, changes[nextIndex].item)
 		}
 		changes[index] = nil
-		name := getStagedName(change)
-		file := newOutputFile(change.item, manifest.Position{Name: name}, m.stagedNames[name])
-		file.oldPosition = change.position
-		file.change = change
+		file, err := m.createStagedFile(change)
+		if err != nil {
+			return fmt.Errorf("stage %q: %w", change.position.Path(), err)
+		}
 		if err := m.startChange(file); err != nil {
 			if err := m.skipOrFail(err, file); err != nil {
 				return err
@@ -108,12 +129,6 @@ func (m *mirror) startChange(file *outputFile) error {
 		return nil
 	case !filepath.IsLocal(name) || filepath.Base(name) != name:
 		return file.describeError(errReservedName)
-	case file.isResumed && file.size <= manifest.MaxPackedSize:
-		if err := m.root.Remove(file.position.Name); err != nil {
-			return err
-		}
-		file.exists = false
-		file.isResumed = false
 	}
 	if change.item.Type.IsFile() {
 		file.setOldFile(change.local)
@@ -138,6 +153,7 @@ func (m *mirror) completeFile(file *outputFile) { m.completed <- file }
 // readMirrorSpans finds a file in the staging directory, or else at its final position.
 func (m *mirror) readMirrorSpans(spans []span, buffer []byte, offset int) bool {
 	stagingCursor, localCursor := localfs.NewCursor(m.root), localfs.NewCursor(m.directory)
+	defer stagingCursor.Close()
 	defer localCursor.Close()
 	return readCoveringSpans(spans, buffer, offset, func(file *outputFile, part []byte, fileOffset int64) bool {
 		return file.readAt(stagingCursor, part, fileOffset) || file.getOldFile().readAt(localCursor, part, fileOffset)
@@ -154,7 +170,7 @@ func (m *mirror) commitCompletedFiles() {
 			batch = append(batch, <-m.completed)
 		}
 		// Concurrent tasks interleave their files.
-		slices.SortFunc(batch, func(a, b *outputFile) int { return strings.Compare(a.oldPosition.Directory, b.oldPosition.Directory) })
+		slices.SortFunc(batch, compareDirectories)
 		if err := m.commitBatch(cursor, batch); err != nil {
 			m.window.Cancel(err)
 		}
@@ -171,21 +187,22 @@ func (m *mirror) commitBatch(cursor *localfs.Cursor, batch []*outputFile) error 
 	if err := m.syncBatch(batch); err != nil {
 		return fmt.Errorf("sync %d staged files: %w", len(batch), err)
 	}
-	staging, err := m.root.Open(".")
-	if err != nil {
-		return err
-	}
-	defer staging.Close()
-	var firstErr error
+	var renames errgroup.Group
+	renames.SetLimit(maxConcurrentRenames)
 	for len(batch) > 0 {
 		count := 1
-		for count < len(batch) && batch[count].oldPosition.Directory == batch[0].oldPosition.Directory {
+		for count < len(batch) && compareDirectories(batch[count], batch[0]) == 0 {
 			count++
 		}
-		firstErr = cmp.Or(firstErr, m.renameFiles(cursor, staging, batch[:count]))
+		siblings := batch[:count]
+		renames.Go(func() error { return m.renameFiles(siblings) })
 		batch = batch[count:]
 	}
-	return firstErr
+	return renames.Wait()
+}
+
+func compareDirectories(a, b *outputFile) int {
+	return cmp.Or(strings.Compare(a.oldPosition.Directory, b.oldPosition.Directory), strings.Compare(a.position.Directory, b.position.Directory))
 }
 
 func (m *mirror) inheritPermissions(cursor *localfs.Cursor, file *outputFile) error {
@@ -205,11 +222,17 @@ func (m *mirror) inheritPermissions(cursor *localfs.Cursor, file *outputFile) er
 }
 
 func (m *mirror) useStagedFile(file *outputFile, use func(*os.File, fs.FileInfo) error) error {
-	info, err := m.root.Lstat(file.position.Name)
+	cursor := localfs.NewCursor(m.root)
+	defer cursor.Close()
+	parent, err := cursor.Open(file.position.Directory)
 	if err != nil {
 		return err
 	}
-	staged, err := openForCommit(m.root, info)
+	info, err := parent.Lstat(file.position.Name)
+	if err != nil {
+		return err
+	}
+	staged, err := openForCommit(parent, info)
 	if err != nil {
 		return err
 	}
@@ -237,8 +260,15 @@ func (m *mirror) syncBatch(batch []*outputFile) error {
 	return ignoreUnsupported(disk.OS.SyncDirectory(m.root.Name()))
 }
 
-// renameFiles moves siblings from staging to their directory.
-func (m *mirror) renameFiles(cursor *localfs.Cursor, staging *os.File, siblings []*outputFile) error {
+// renameFiles moves files for which compareDirectories is 0.
+func (m *mirror) renameFiles(siblings []*outputFile) error {
+	staging, err := m.root.Open(cmp.Or(siblings[0].position.Directory, "."))
+	if err != nil {
+		return err
+	}
+	defer staging.Close()
+	cursor := localfs.NewCursor(m.directory)
+	defer cursor.Close()
 	parent, err := cursor.Open(siblings[0].oldPosition.Directory)
 	var parentFile *os.File
 	if err == nil {
