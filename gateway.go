@@ -3,11 +3,13 @@ package lumen
 import (
 	"cmp"
 	"log/slog"
+	"net"
 	"net/http"
 
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/diskcache"
 	"github.com/lumen-archive/lumen/internal/gateway"
+	"github.com/lumen-archive/lumen/internal/webfiles"
 )
 
 // GatewayOptions configures [Client.NewGateway]. The zero value is ready to use.
@@ -54,6 +56,9 @@ func (c *Client) NewGateway(options GatewayOptions) http.Handler {
 	config := gateway.Config{
 		Resolver: c.resolver, Catalog: c.getCatalog(), Domain: options.Domain, Title: options.Title,
 		MaxRequests: options.MaxRequests, MaxClientRequests: options.MaxClientRequests, Logger: options.Logger,
+	}
+	if bundle, err := webfiles.OpenBundle(); err == nil {
+		config.WebClient = bundle.NewHandler(c.network, net.DefaultResolver)
 	}
 	if options.Denylist != nil {
 		c.newModerationClient().ApplyGatewayDenylist(&config, options.Denylist)

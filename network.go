@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/survey"
 	"github.com/lumen-archive/lumen/internal/voter"
+	"github.com/lumen-archive/lumen/internal/webfiles"
 )
 
 // NetworkHealth estimates a network's Nodes, UsedBytes, FreeBytes, Publishers and ChunksByLiveReplicas
@@ -79,4 +81,21 @@ func (c *Client) RepairNetwork(ctx context.Context, options NetworkRepairOptions
 		err = fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	return report, err
+}
+
+// WebClientFile has the Name, Size and SHA256 of a file of the browser client.
+type WebClientFile = webfiles.File
+
+// ErrNoWebClient means that the program was compiled before `go generate ./internal/webfiles` had built the browser client.
+var ErrNoWebClient = webfiles.ErrNotBuilt
+
+// WriteWebClient writes the browser client for network to directory, as static files for any web server. It resolves the
+// host names of bootstrap peers, which a page cannot do. It replaces an earlier client, and no other file: the error then
+// wraps [io/fs.ErrExist].
+func WriteWebClient(ctx context.Context, network *Network, directory string) ([]WebClientFile, error) {
+	bundle, err := webfiles.OpenBundle()
+	if err != nil {
+		return nil, err
+	}
+	return bundle.Write(ctx, network, net.DefaultResolver, directory)
 }

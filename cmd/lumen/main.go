@@ -27,6 +27,7 @@ type commandLine struct {
 	Cat     catCommand     `cmd:"" group:"Files" help:"Write a file to standard output."`
 	List    listCommand    `cmd:"" group:"Files" name:"ls" help:"List a directory."`
 	Gateway gatewayCommand `cmd:"" group:"Files" help:"Serve the network's files over HTTP."`
+	Web     webCommand     `cmd:"" group:"Files" help:"Write the browser client as static files."`
 	Check   checkCommand   `cmd:"" group:"Files" help:"Have the holders prove that they have every chunk."`
 
 	catalogCommands

@@ -37,6 +37,8 @@ type Config struct {
 	Index *search.Index
 	// Title is the archive's name on the gateway's pages.
 	Title string
+	// WebClient, if set, serves the files of the browser client, which appear below /web/.
+	WebClient http.Handler
 	// IsDenied, if set, refuses a path of a CID or of a name, even if Resolver does not know its bytes to be blocked.
 	IsDenied func(catalog.Reference) bool
 	// Domain serves each tree at CID.lumen.Domain, as is always done for localhost.
@@ -74,6 +76,7 @@ func New(config Config) http.Handler {
 		index:          config.Index,
 		title:          cmp.Or(config.Title, DefaultTitle),
 		isDenied:       config.IsDenied,
+		hasWebClient:   config.WebClient != nil,
 		admission:      newAdmission(config.MaxRequests, clientLimit, memoryLimit),
 		probeAdmission: newAdmission(probeLimitFactor*config.MaxRequests, probeLimitFactor*clientLimit, memoryLimit),
 		domain:         normalizeHost(config.Domain),
@@ -88,6 +91,10 @@ func New(config Config) http.Handler {
 	paths.Handle("GET /"+workSegment+"/{cid}", g.adapt(g.serveWork))
 	paths.Handle("GET /"+workSegment+"/{cid}/{path...}", g.adapt(g.serveWork))
 	paths.HandleFunc("OPTIONS /", servePreflight)
+	if g.hasWebClient {
+		// No archived script runs on this origin, and the scope of the client's service worker is its own directory.
+		paths.Handle("GET /web/", http.StripPrefix("/web", config.WebClient))
+	}
 	for _, view := range []view{pathView, mirrorView} {
 		paths.Handle("GET /"+string(view)+"/{cid}", g.handleContent(view))
 		paths.Handle("GET /"+string(view)+"/{cid}/{path...}", g.handleContent(view))

@@ -1,5 +1,5 @@
 // Package link reads what people paste for a piece of content: CID[/PATH], PUBLISHER/NAME[/PATH], or any
-// gateway's URL of one.
+// gateway's or browser client's URL of one.
 package link
 
 import (
@@ -18,6 +18,9 @@ import (
 
 // SiteInfix separates a site's label from the gateway's domain in a host.
 const SiteInfix = ".lumen."
+
+// clientFragment starts the fragment of the browser client's URLs, whose host and path can be anything.
+const clientFragment = "#/lumen/"
 
 // maxReadingCount bounds the lookups that one text can cause.
 const maxReadingCount = 8
@@ -40,6 +43,9 @@ func Parse(text string) ([]catalog.Reference, error) {
 
 	var readings []catalog.Reference
 	if isURL || hostPattern.MatchString(host) {
+		if index := strings.Index(address, clientFragment); index >= 0 {
+			address = address[index+1:]
+		}
 		withoutQuery := address[:strings.IndexAny(address+"?", "?#")]
 		// A browser shows some characters decoded, and a person may have typed a path after /lumen/.
 		readings = slices.Concat(parseURL(decodePercent(withoutQuery)), parseURL(address))

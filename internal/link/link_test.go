@@ -25,6 +25,7 @@ func TestReadingsAreInOrderOfLikelihood(t *testing.T) {
 		"http://example.org/lumen/maria/letters/../": {"maria/letters"},
 		"example.org/lumen/maria/letters":            {"maria/letters", "example.org/lumen/maria/letters"},
 		"http://letters.maria.lumen.example.org/a":   {"maria/letters/a"},
+		"https://example.org/lumen/#/lumen/a%20b/c":  {"a b/c", "a%20b/c"},
 		"http://example.org/":                        nil,
 		"http://example.org/lumen/bafkr4ishort/a":    nil,
 		"letters": nil,

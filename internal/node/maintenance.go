@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/rebuild"
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/rpc"
@@ -35,7 +36,7 @@ func (n *Node) createMaintenance() {
 		LeaveSeats:          n.leaveSeats, FetchAuthorization: n.fetchAuthorization, IsAbandoned: n.isAbandoned, MarkSaved: n.markSaved,
 		FS: config.FS, Directory: config.DataDirectory,
 	})
-	if n.store != nil {
+	if disk.IsAvailable && n.store != nil {
 		n.addWorker(func(ctx context.Context) { n.repair.Run(rpc.WithReplyCounter(ctx, &n.repairReplyBytes)) })
 		n.addWorker(func(ctx context.Context) {
 			n.repair.RunTiering(rpc.WithReplyCounter(ctx, &n.repairReplyBytes), n.server.GetDemand())

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/server"
@@ -98,14 +99,14 @@ func (n *Node) startServices() {
 func (n *Node) createServer() {
 	config := server.Config{Endpoint: n.endpoint, Authorizer: n.authorizer, Logger: n.config.Logger}
 	n.configureServing(&config)
-	if n.store != nil {
+	if disk.IsAvailable && n.store != nil {
 		config.Storage = &server.Storage{StoreConfig: n.getStoreConfig(), RecordConfig: n.getRecordConfig(), Map: n.finder.Map, Relay: nat.NewRelay(n.endpoint, n.finder.Map)}
 		n.finder.FindAttachedRoute = config.Storage.Relay.FindAttachedRoute
 		config.Storage.Relay.Carriers = n.config.Carriers
 		n.addRevocationPusher(config.Storage.Relay)
 	}
 	n.server = server.New(config)
-	if n.store != nil {
+	if disk.IsAvailable && n.store != nil {
 		n.uploader.AddOwnRecords = n.addOwnRecords
 		n.uploader.ServeForwarding(n.server)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/membership"
@@ -61,7 +62,7 @@ func (n *Node) getHolderAbsence(holder provider.HolderTag) (time.Duration, bool)
 func (n *Node) createRecords() {
 	config := &n.config
 	n.finder = lookup.NewFinder(n.endpoint)
-	if n.store == nil {
+	if !disk.IsAvailable || n.store == nil {
 		return
 	}
 	settings := config.Repair.WithDefaults()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/cache"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/hotkey"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/server"
@@ -31,7 +32,7 @@ type servingServices struct {
 // openCache follows openStorage.
 func (n *Node) openCache() (err error) {
 	maxBytes := n.config.CacheSize
-	if n.store != nil {
+	if disk.IsAvailable && n.store != nil {
 		maxBytes = min(maxBytes, maxNodeCacheBytes)
 		if err := n.removeDiskCache(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			n.config.Logger.Warn("cannot delete the disk cache of an earlier release", "error", err)
@@ -66,10 +67,10 @@ func (n *Node) configureServing(serverConfig *server.Config) {
 		Takedowns: n.takedowns, PredictHolders: n.finder.PredictHolders,
 		Cache: n.cache, CacheRecords: hotkey.NewRecords(config.newRandom("cache records")), DisableSpreading: config.Controls.DisableSpreading,
 	}
-	if n.store != nil {
+	if disk.IsAvailable && n.store != nil {
 		n.startProfile()
 	}
-	if n.isSpreading() && n.store != nil {
+	if disk.IsAvailable && n.isSpreading() && n.store != nil {
 		serverConfig.Spreader = hotkey.NewSpreader(hotkey.Config{
 			Endpoint: n.endpoint, Authorizer: n.authorizer, Announcer: n.announcer, Records: serverConfig.CacheRecords,
 			Cache: n.cache, Store: n.store, Downloader: n.downloader,

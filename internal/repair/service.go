@@ -124,7 +124,7 @@ func New(config Config, dependencies Dependencies) *Service {
 		router: lookup.NewRouter(dependencies.Finder), proofs: semaphore.NewWeighted(maxConcurrentProofs),
 	}
 	s.absences, _ = lru.New[identity.NodeID, time.Time](maxAbsenceCount) // Only a size below 1 is an error.
-	if s.Store == nil {
+	if !disk.IsAvailable || s.Store == nil {
 		return s
 	}
 	s.presence = newPresenceTracker(s.config)

@@ -5,6 +5,7 @@ package server
 import (
 	"log/slog"
 
+	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/placement"
@@ -43,7 +44,7 @@ func New(config Config) *Server {
 	rpc.Handle(s.Endpoint, s.handlePing)
 	rpc.Handle(s.Endpoint, s.handleFindNode)
 	s.registerReadHandlers()
-	if s.Storage != nil {
+	if disk.IsAvailable && s.Storage != nil {
 		s.registerStoreHandlers()
 		s.registerRecordHandlers()
 	}

@@ -111,7 +111,7 @@ func New(config Config) *Service {
 	s.verifiedStatements, _ = lru.New[wire.StatementID, StatementInfo](verifiedStatementCount)
 	s.listings, _ = lru.New[uint64, *openListing](maxOpenListingCount)
 	s.machine = machine{environment: s, key: config.Endpoint.Self.KeyPair.Public(), quorumSize: QuorumSize, seatCount: seatCount, random: config.Random}
-	if storage := config.Storage; storage != nil {
+	if storage := config.Storage; disk.IsAvailable && storage != nil {
 		s.startMember(storage)
 		s.registerHandlers()
 	}
@@ -157,7 +157,7 @@ func openJournal(storage *StorageConfig) (file disk.File, size int, err error) {
 // Run drives the machine until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	defer s.workers.Wait()
-	if s.member != nil {
+	if disk.IsAvailable && s.member != nil {
 		s.postEvent(func() { s.machine.startTask(s.member.runTicks) })
 		s.workers.Go(func() { s.checkpoints.runRefreshes(ctx) })
 	}

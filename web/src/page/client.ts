@@ -1,0 +1,131 @@
+// The page's side of the worker that runs the Go client.
+
+import type { Bytes, ClientRequest, Content, Message, WorkerToPage } from "../protocol.js";
+import { createWebRtcError, Dialer, type PostToWorker } from "./dialer.js";
+import { ClientError } from "./failure.js";
+
+/** The messages of one request. The worker produces them only as fast as they are read. */
+export class Answer {
+  readonly #reader: ReadableStreamDefaultReader<Message>;
+  readonly #signal: AbortSignal;
+  readonly cancel = (): void => {
+    this.#signal.removeEventListener("abort", this.cancel);
+    void this.#reader.cancel();
+  };
+
+  constructor(messages: ReadableStream<Message>, signal: AbortSignal) {
+    this.#reader = messages.getReader();
+    this.#signal = signal;
+    signal.addEventListener("abort", this.cancel);
+  }
+
+  /** Returns undefined only at the end of a complete answer. */
+  async readOptional<Field extends keyof Message>(field: Field): Promise<Message[Field] | undefined> {
+    const { value: message } = await this.#reader.read();
+    this.#signal.throwIfAborted();
+    if (!message || message.failure) {
+      this.cancel();
+    }
+    if (message?.failure) {
+      throw new ClientError(message.failure);
+    }
+    return message?.[field];
+  }
+
+  async read<Field extends keyof Message>(field: Field): Promise<NonNullable<Message[Field]>> {
+    const value = await this.readOptional(field);
+    if (!value) {
+      throw new Error(`the answer has no ${field}`);
+    }
+    return value;
+  }
+}
+
+export interface OpenContent extends Content {
+  body: ReadableStream<Bytes>;
+}
+
+export interface ReadOptions {
+  range?: string;
+  signal: AbortSignal;
+  onProgress?(length: number): void;
+  /** Runs before the body fails. */
+  onError(error: unknown): void;
+}
+
+export class Client {
+  readonly #post: PostToWorker;
+  readonly #ready: Promise<void>;
+  /** Aborts every request when the worker stops. */
+  readonly #crash = new AbortController();
+
+  constructor(onStatus: (openCount: number) => void) {
+    const worker = new Worker(`worker.js?${BUILD_ID}`);
+    this.#post = (message, transfer) => worker.postMessage(message, transfer);
+    const dialer = Dialer.create(this.#post);
+    const started = new Promise<void>((resolve, reject) => {
+      this.#crash.signal.onabort = () => reject(this.#crash.signal.reason);
+      worker.onerror = ({ message }) => this.#crash.abort(new Error(message ?? "worker.js could not be loaded"));
+      worker.onmessage = async ({ data: message }: MessageEvent<WorkerToPage>) => {
+        switch (message.kind) {
+          case "ready":
+            return message.hasDataChannels ? resolve() : reject(createWebRtcError("Workers have no RTCDataChannel."));
+          case "crash":
+            return this.#crash.abort(new ClientError(message.failure));
+          case "status":
+            return onStatus(message.openCount);
+          case "dial":
+            return (await dialer).dial(message.id, message.answer);
+          case "close":
+            return (await dialer).close(message.id);
+        }
+      };
+    });
+    this.#ready = Promise.all([dialer, started]).then(
+      () => undefined,
+      (error: unknown) => {
+        worker.terminate();
+        this.#crash.abort(error);
+      },
+    );
+  }
+
+  async request(request: ClientRequest, callerSignal: AbortSignal): Promise<Answer> {
+    await this.#ready;
+    const signal = AbortSignal.any([callerSignal, this.#crash.signal]);
+    signal.throwIfAborted();
+    const { readable, writable } = new TransformStream<Message, Message>();
+    this.#post({ kind: "request", request, output: writable }, [writable]);
+    return new Answer(readable, signal);
+  }
+
+  /** Returns once the first byte has arrived, so that a read that cannot start never becomes a response. */
+  async readContent(link: string, options: ReadOptions): Promise<OpenContent> {
+    const answer = await this.request({ method: "read", text: link, range: options.range ?? "" }, options.signal);
+    const content = await answer.read("content");
+    let firstData = await answer.readOptional("data");
+    let isCanceled = false;
+    const source: UnderlyingDefaultSource<Bytes> = {
+      async pull(controller) {
+        try {
+          const data = firstData ?? (await answer.readOptional("data"));
+          firstData = undefined;
+          if (data && !isCanceled) {
+            options.onProgress?.(data.length);
+            controller.enqueue(data);
+          } else if (!isCanceled) {
+            controller.close();
+          }
+        } catch (error) {
+          options.onError(error);
+          controller.error(new Error(String(error)));
+        }
+      },
+      cancel() {
+        isCanceled = true;
+        answer.cancel();
+      },
+    };
+    return { ...content, body: new ReadableStream(source, { highWaterMark: 0 }) };
+  }
+}
