@@ -2,6 +2,7 @@ package transport
 
 import (
 	"math"
+	"runtime"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/fec"
@@ -19,6 +20,9 @@ const (
 	maxRepairRoundTrip = 100 * time.Millisecond
 	// The numbers that senders skip look like a loss of up to minRepairLoss.
 	minRepairLoss = 0.006
+
+	// Without vector instructions, decoding takes a browser longer than the round trips that it saves (journal/carriers.md).
+	hasFastRepair = runtime.GOARCH != "wasm"
 
 	// gapMemory is the number of packets over which a gapMeter averages.
 	gapMemory = 4096
@@ -87,7 +91,7 @@ func (s *session) estimateInboundLoss() fec.Loss {
 func (e *Endpoint) ChooseRepairRowCount(key [32]byte, size int, downlinkRate float64) int {
 	e.mutex.Lock()
 	s := e.sessionsByKey[key]
-	if s == nil || !s.peerDecodesRepair || size == 0 {
+	if !hasFastRepair || s == nil || !s.peerDecodesRepair || size == 0 {
 		e.mutex.Unlock()
 		return 0
 	}
