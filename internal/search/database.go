@@ -22,7 +22,7 @@ import (
 )
 
 // formatVersion changes with the schema, the row IDs or the terms. An index of another version is rebuilt.
-const formatVersion = 1
+const formatVersion = 2
 
 // maxReaderCount bounds the concurrent queries, and with them the CPU time and memory that searches take.
 const maxReaderCount = 4
@@ -135,11 +135,11 @@ func (d *database) prepareSchema(file *databaseFile) error {
 		if err := tx.scanRow("SELECT count(*) FROM sqlite_schema", nil, &tableCount); err != nil || tableCount == 0 {
 			return err
 		}
-		stamp, err := tx.getSetting("stamp")
-		if err == nil && stamp != d.stamp {
-			return fmt.Errorf("%w: its format and network are %.200q, expected %q", errDamaged, stamp, d.stamp)
+		stamp, err := tx.getSetting("stamp") // Another program's database has no such table.
+		if stamp != d.stamp {
+			return errors.Join(fmt.Errorf("%w: its format and network are %.200q, expected %q", errDamaged, stamp, d.stamp), err)
 		}
-		return err
+		return nil
 	})
 	if err != nil || tableCount > 0 {
 		return err

@@ -34,30 +34,17 @@ func (m match) buildResult() Result {
 	return result
 }
 
-// listRowIDs returns the first count matches of t after the row ID after.
-func (t transaction) listRowIDs(selected tier, after int64, count int) ([]int64, error) {
-	if selected.expression == "" {
-		return listValues[int64](t, "SELECT position FROM works WHERE entry != '' AND position > ? ORDER BY position LIMIT ?", after, count)
-	}
-	table := "work_terms"
-	if selected.isOfFiles {
-		table = "file_terms"
-	}
-	return listValues[int64](t, "SELECT rowid FROM "+table+"(?) WHERE rowid > ? ORDER BY rowid LIMIT ?", selected.expression, after, count)
-}
-
 // matchReader turns row IDs into matches. It reads each work and page once.
 type matchReader struct {
 	revocations *identity.RevocationSet
 	works       map[int64]*matchedWork
 	// worksByPage has nil for a page of another edition.
 	worksByPage map[int64]*matchedWork
-	blockID     int64
-	block       []manifest.Entry
+	blocks      map[int64][]manifest.Entry
 }
 
 func newMatchReader(revocations *identity.RevocationSet) *matchReader {
-	return &matchReader{revocations: revocations, works: make(map[int64]*matchedWork), worksByPage: make(map[int64]*matchedWork), blockID: -1}
+	return &matchReader{revocations: revocations, works: make(map[int64]*matchedWork), worksByPage: make(map[int64]*matchedWork), blocks: make(map[int64][]manifest.Entry)}
 }
 
 // readMatches leaves out those that are known to be hidden.
@@ -65,9 +52,9 @@ func (r *matchReader) readMatches(tx transaction, selected tier, rowIDs []int64)
 	for _, rowID := range rowIDs {
 		m, id := match{rowID: rowID}, getDocumentID(rowID)
 		switch {
-		case selected.isOfFiles:
+		case selected.isOfFiles():
 			m.work, m.file, err = r.readFile(tx, id)
-		case selected.expression != "":
+		case selected != tierRecentWork:
 			m.work, err = r.readWork(tx, id)
 		default:
 			if err = tx.scanRow("SELECT id FROM works WHERE entry != '' AND position = ?", []any{rowID}, &id); err == nil {
@@ -123,15 +110,16 @@ func (r *matchReader) readFile(tx transaction, id int64) (matched *matchedWork, 
 		return nil, file, err
 	}
 	index := id % blockLength
-	if r.blockID != id-index {
-		r.blockID = id - index
-		r.block, err = tx.getBlock(r.blockID)
+	block, isRead := r.blocks[id-index]
+	if !isRead {
+		if len(r.blocks) == maxProbeCount {
+			clear(r.blocks)
+		}
+		block, err = tx.getBlock(id - index)
+		r.blocks[id-index] = block
 	}
-	if err == nil && index >= int64(len(r.block)) {
-		err = errDamaged
-	}
-	if err != nil {
+	if index >= int64(len(block)) { // The page has been removed since an earlier transaction.
 		return nil, file, err
 	}
-	return matched, r.block[index], nil
+	return matched, block[index], nil
 }

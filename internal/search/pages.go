@@ -62,13 +62,17 @@ func buildPageContent(entries []manifest.Entry, contextTerms string) (content pa
 // maxDirectoryWordCount bounds the terms that one directory adds to each of its files. The deepest ones count.
 const maxDirectoryWordCount = 64
 
+func listDirectoryWords(directory string) []string {
+	words, _ := listIndexWords(directory)
+	return words[max(len(words)-maxDirectoryWordCount, 0):]
+}
+
 func buildFileDocuments(files []manifest.Entry, contextTerms string) (documents []document) {
 	var directory, directoryTerms string
 	for index, file := range files {
 		if file.Directory != directory {
 			directory = file.Directory
-			words, _ := listIndexWords(directory)
-			directoryTerms = formatTerms(detailPrefix, words[max(len(words)-maxDirectoryWordCount, 0):])
+			directoryTerms = formatTerms(detailPrefix, listDirectoryWords(directory))
 		}
 		words, length := listIndexWords(file.Name)
 		documents = append(documents, document{rowID: composeRowID(length, int64(index)), terms: formatTerms(titlePrefix, words) + directoryTerms + contextTerms})
@@ -76,11 +80,23 @@ func buildFileDocuments(files []manifest.Entry, contextTerms string) (documents 
 	return documents
 }
 
-func assignPageID(documents []document, pageID int64) []document {
+// sampleBits selects one file in 256 for the table sampled_terms.
+const sampleBits = 8
+
+// writeFileDocuments calls write, which inserts or deletes, for both tables of files.
+func writeFileDocuments(write func(table string, documents ...document) error, documents []document, pageID int64) error {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	var sample []document
 	for index := range documents {
 		documents[index].rowID |= pageID << fileIndexBits
+		if uint64(documents[index].rowID)*goldenRatio>>(64-sampleBits) == 0 {
+			sample = append(sample, documents[index])
+		}
 	}
-	return documents
+	if err := write("sampled_terms", sample...); err != nil {
+		return err
+	}
+	return write("file_terms", documents...)
 }
 
 // addPage chooses the ID and the size of p. It returns errOverLimit instead of letting the publisher exceed maxPublisherSize.
@@ -118,7 +134,7 @@ func (t transaction) addPage(p page, content pageContent, maxPublisherSize int64
 			return err
 		}
 	}
-	return t.insertDocuments("file_terms", assignPageID(content.documents, p.id)...)
+	return writeFileDocuments(t.insertDocuments, content.documents, p.id)
 }
 
 func decodeBlock(encoded []byte) ([]manifest.Entry, error) {
@@ -156,7 +172,7 @@ func (t transaction) removePage(id int64) error {
 		}
 		files = append(files, entries...)
 	}
-	if err := t.deleteDocuments("file_terms", assignPageID(buildFileDocuments(files, p.contextTerms), id)...); err != nil {
+	if err := writeFileDocuments(t.deleteDocuments, buildFileDocuments(files, p.contextTerms), id); err != nil {
 		return err
 	}
 	if err := t.execute("DELETE FROM blocks WHERE id BETWEEN ? AND ?", firstID, lastID); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -77,51 +78,61 @@ type Page struct {
 
 // cursor is the position of a match.
 type cursor struct {
-	tierIndex int
-	rowID     int64
+	tier  tier
+	rowID int64
 }
 
-func (c cursor) String() string {
-	return fmt.Sprintf("%d.%s", c.tierIndex, strconv.FormatInt(c.rowID, 36))
-}
+func (c cursor) String() string { return fmt.Sprintf("%d.%s", c.tier, strconv.FormatInt(c.rowID, 36)) }
 
-func parseCursor(text string, tierCount int) (cursor, error) {
+// parseCursor returns the start of firstTier for an empty text.
+func parseCursor(text string, firstTier, lastTier tier) (cursor, error) {
 	if text == "" {
-		return cursor{rowID: -1}, nil
+		return cursor{tier: firstTier, rowID: -1}, nil
 	}
 	tierText, rowText, _ := strings.Cut(text, ".")
-	tierIndex, tierErr := strconv.Atoi(tierText)
+	number, tierErr := strconv.Atoi(tierText)
 	rowID, rowErr := strconv.ParseInt(rowText, 36, 64)
-	if tierErr != nil || rowErr != nil || tierIndex < 0 || tierIndex >= tierCount {
+	if tierErr != nil || rowErr != nil || tier(number) < firstTier || tier(number) > lastTier {
 		return cursor{}, fmt.Errorf("%w: %.40q is not the cursor of an earlier page for these words", ErrInvalidQuery, text)
 	}
-	return cursor{tierIndex: tierIndex, rowID: rowID}, nil
+	return cursor{tier: tier(number), rowID: rowID}, nil
 }
 
-func (q Query) parse() (tiers []tier, start cursor, err error) {
+// parsedQuery selects the matches of words after start, up to lastTier.
+type parsedQuery struct {
+	words    []string
+	start    cursor
+	lastTier tier
+	limit    int
+}
+
+func (q Query) parse() (parsed parsedQuery, err error) {
 	switch {
 	case len(q.Text) > catalog.MaxSearchSize:
-		return nil, start, fmt.Errorf("%w: the text has %d bytes, and the limit is %d", ErrInvalidQuery, len(q.Text), catalog.MaxSearchSize)
+		return parsed, fmt.Errorf("%w: the text has %d bytes, and the limit is %d", ErrInvalidQuery, len(q.Text), catalog.MaxSearchSize)
 	case !utf8.ValidString(q.Text):
-		return nil, start, fmt.Errorf("%w: the text %q is not UTF-8", ErrInvalidQuery, q.Text)
+		return parsed, fmt.Errorf("%w: the text %q is not UTF-8", ErrInvalidQuery, q.Text)
 	case q.Limit < 0 || q.Limit > MaxLimit:
-		return nil, start, fmt.Errorf("%w: the limit is %d results, expected 1 to %d", ErrInvalidQuery, q.Limit, MaxLimit)
+		return parsed, fmt.Errorf("%w: the limit is %d results, expected 1 to %d", ErrInvalidQuery, q.Limit, MaxLimit)
 	}
-	switch words := listQueryWords(q.Text); {
-	case len(words) > maxQueryWordCount:
-		return nil, start, fmt.Errorf("%w: the text has %d words, and the limit is %d", ErrInvalidQuery, len(words), maxQueryWordCount)
-	case len(words) > 0:
-		tiers = buildTiers(words)
+	parsed = parsedQuery{words: listQueryWords(q.Text), lastTier: tierWorkPrefix, limit: cmp.Or(q.Limit, DefaultLimit)}
+	firstTier := tierWorkTitle
+	switch {
+	case len(parsed.words) > maxQueryWordCount:
+		return parsed, fmt.Errorf("%w: the text has %d words, and the limit is %d", ErrInvalidQuery, len(parsed.words), maxQueryWordCount)
 	case strings.TrimSpace(q.Text) == "":
-		tiers = []tier{{}}
+		firstTier = tierRecentWork
+		parsed.lastTier = tierRecentWork
+	case len(parsed.words) == 0: // Punctuation matches nothing.
+		firstTier = parsed.lastTier + 1
 	}
-	start, err = parseCursor(q.After, len(tiers))
-	return tiers, start, err
+	parsed.start, err = parseCursor(q.After, firstTier, parsed.lastTier)
+	return parsed, err
 }
 
 // Search first updates the index, unless that follows the catalog. The error wraps ErrIncomplete if the page has Gaps.
 func (x *Index) Search(ctx context.Context, query Query, filter Filter) (page Page, err error) {
-	tiers, start, err := query.parse()
+	parsed, err := query.parse()
 	if err != nil {
 		return page, err
 	}
@@ -133,13 +144,13 @@ func (x *Index) Search(ctx context.Context, query Query, filter Filter) (page Pa
 		x.requestPoll(ctx, timeout)
 	}
 	run := func() (Page, error) {
-		s := &searcher{index: x, session: x.database.startSession(), filter: filter, limit: cmp.Or(query.Limit, DefaultLimit)}
+		s := &searcher{index: x, session: x.database.startSession(), filter: filter, parsedQuery: parsed}
 		if !x.isFollowing.Load() {
 			if err := x.update(ctx); err != nil {
 				return Page{}, err
 			}
 		}
-		return s.run(ctx, tiers, start)
+		return s.run(ctx)
 	}
 	if page, err = run(); errors.Is(err, errDamaged) {
 		page, err = run()
@@ -158,11 +169,11 @@ type searcher struct {
 	index   *Index
 	session session
 	filter  Filter
-	limit   int
-	page    Page
+	parsedQuery
+	page Page
 }
 
-func (s *searcher) run(ctx context.Context, tiers []tier, position cursor) (Page, error) {
+func (s *searcher) run(ctx context.Context) (Page, error) {
 	timeout := s.filter.getTimeout()
 	// The checks of matches have one timeout, after which the page ends early. The database has a second one.
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*timeout, fmt.Errorf("%w: the search took over %v", download.ErrTimeout, 2*timeout))
@@ -177,23 +188,26 @@ func (s *searcher) run(ctx context.Context, tiers []tier, position cursor) (Page
 	if err != nil {
 		return Page{}, err
 	}
-	reader := newMatchReader(revocations)
+	reader, p, position := newMatchReader(revocations), &plan{words: s.words}, s.start
 	s.page.Results = []Result{}
-	for batchSize := s.limit + 1; position.tierIndex < len(tiers) && s.page.Next == ""; {
+	for batchSize := s.limit + 1; position.tier <= s.lastTier && s.page.Next == ""; {
 		var matches []match
 		var rowIDs []int64
 		err := s.session.read(ctx, func(tx transaction) (err error) {
-			if rowIDs, err = tx.listRowIDs(tiers[position.tierIndex], position.rowID, batchSize); err == nil {
-				matches, err = reader.readMatches(tx, tiers[position.tierIndex], rowIDs)
+			if rowIDs, err = p.listRowIDs(tx, position.tier, position.rowID, batchSize); err == nil {
+				matches, err = reader.readMatches(tx, position.tier, rowIDs)
 			}
 			return err
 		})
 		if err != nil {
 			return Page{}, err
 		}
-		s.addResults(checkCtx, matches, position.tierIndex)
+		if position.tier.isOfFiles() {
+			matches = slices.DeleteFunc(matches, func(m match) bool { return p.classifyFile(m) != position.tier })
+		}
+		s.addResults(checkCtx, matches, position.tier)
 		if len(rowIDs) < batchSize {
-			position = cursor{tierIndex: position.tierIndex + 1, rowID: -1}
+			position = cursor{tier: position.tier + 1, rowID: -1}
 			continue
 		}
 		position.rowID = rowIDs[len(rowIDs)-1]
@@ -210,7 +224,7 @@ func (s *searcher) run(ctx context.Context, tiers []tier, position cursor) (Page
 }
 
 // addResults sets the page's Next once an allowed match has no room.
-func (s *searcher) addResults(ctx context.Context, matches []match, tierIndex int) {
+func (s *searcher) addResults(ctx context.Context, matches []match, selected tier) {
 	for len(matches) > 0 && s.page.Next == "" {
 		batch := matches[:min(len(matches), max(s.limit+1-len(s.page.Results), checkConcurrency))]
 		matches = matches[len(batch):]
@@ -218,7 +232,7 @@ func (s *searcher) addResults(ctx context.Context, matches []match, tierIndex in
 			switch {
 			case verdict == VerdictBlocked:
 			case len(s.page.Results) == s.limit:
-				s.page.Next = cursor{tierIndex: tierIndex, rowID: batch[index].rowID - 1}.String()
+				s.page.Next = cursor{tier: selected, rowID: batch[index].rowID - 1}.String()
 				return
 			case verdict == VerdictUnknown:
 				s.page.Gaps.UncheckedCount++

@@ -3,6 +3,9 @@ package search
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -89,6 +92,60 @@ func TestPagesHaveEachResultOnceAndAreEqualInEveryIndex(t *testing.T) {
 	})
 }
 
+func TestResultsEqualThoseOfAScan(t *testing.T) {
+	runArchive(t, func(t *testing.T, a *fakeArchive) {
+		random := rand.New(rand.NewPCG(1, 2))
+		drawWords := func(count int) (words []string) {
+			for range count {
+				words = append(words, string(rune('a'+random.IntN(1+random.IntN(8)))))
+			}
+			return words
+		}
+		paths := make(map[string]bool)
+		for range 400 {
+			paths[strings.Join(drawWords(2), "/")+"/"+strings.Join(drawWords(1+random.IntN(4)), " ")+"_"] = true
+		}
+		a.publish("p/z", a.saveTree(slices.Collect(maps.Keys(paths))...), "creator", "h")
+		x := a.openIndex(Config{})
+		for range 20 {
+			words := drawWords(2 + random.IntN(4))
+			hasAll := func(text string) bool {
+				return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
+			}
+			rankPath := func(filePath string) int {
+				if !strings.ContainsAny(filePath, strings.Join(words, "")) {
+					return -1
+				}
+				return slices.IndexFunc([]string{path.Base(filePath), filePath, filePath + "h"}, hasAll)
+			}
+			expected := slices.DeleteFunc(slices.Sorted(maps.Keys(paths)), func(filePath string) bool { return rankPath(filePath) < 0 })
+			var actual []string
+			for query, isFirst := (Query{Text: strings.Join(words, " ")}), true; isFirst || query.After != ""; isFirst = false {
+				page := must(x.Search(t.Context(), query, x.filter))
+				for _, result := range page.Results {
+					actual = append(actual, result.Path)
+				}
+				query.After = page.Next
+			}
+			isRanked := slices.IsSortedFunc(actual, func(a, b string) int { return rankPath(a) - rankPath(b) })
+			if slices.Sort(actual); !isRanked || !slices.Equal(actual, expected) {
+				t.Errorf("%q: %d results, expected %d; in order of tier: %t", words, len(actual), len(expected), isRanked)
+			}
+		}
+	})
+}
+
+func TestLongestQueryMatches(t *testing.T) {
+	runArchive(t, func(t *testing.T, a *fakeArchive) {
+		var text string
+		for index := range maxQueryWordCount {
+			text += fmt.Sprint(100+index, " ")
+		}
+		a.publish("p/c", a.saveTree(text), "title", text)
+		a.openIndex(Config{}).requireResults(text, "c", "c/"+text)
+	})
+}
+
 func TestQueriesBeyondTheLimitsAreRefused(t *testing.T) {
 	var manyWords string
 	for index := range maxQueryWordCount + 1 {
@@ -97,7 +154,7 @@ func TestQueriesBeyondTheLimitsAreRefused(t *testing.T) {
 	for _, query := range []Query{
 		{Text: strings.Repeat("a", 513)}, {Text: manyWords}, {Text: "\xff"}, {Limit: -1}, {Limit: MaxLimit + 1}, {Text: "a", After: "x"}, {Text: "a", After: "9.0"}, {Text: "a", After: "-1.0"},
 	} {
-		if _, _, err := query.parse(); !errors.Is(err, ErrInvalidQuery) {
+		if _, err := query.parse(); !errors.Is(err, ErrInvalidQuery) {
 			t.Errorf("%.80v: %v, expected ErrInvalidQuery", query, err)
 		}
 	}

@@ -31,3 +31,7 @@ CREATE TABLE publishers (name TEXT PRIMARY KEY, size INTEGER NOT NULL) WITHOUT R
 -- These store no text, so a deletion has to repeat the terms of the insertion.
 CREATE VIRTUAL TABLE work_terms USING fts5(terms, content='', columnsize=0, detail=none, tokenize=ascii);
 CREATE VIRTUAL TABLE file_terms USING fts5(terms, content='', columnsize=0, detail=none, tokenize=ascii);
+-- A sample of file_terms, which estimates the frequency of a word.
+CREATE VIRTUAL TABLE sampled_terms USING fts5(terms, content='', columnsize=0, detail=none, tokenize=ascii);
+-- A seek in a posting list decodes half a leaf, which has 4,050 bytes by default.
+INSERT INTO file_terms (file_terms, rank) VALUES ('pgsz', 480);

@@ -58,7 +58,6 @@ func openSQLite(path string) (*sql.DB, error) {
 }
 
 func isSQLiteDamage(err error) bool {
-	// ERROR is a missing table or column.
-	codes := []error{sqlite3.CORRUPT, sqlite3.NOTADB, sqlite3.IOERR_DATA, sqlite3.IOERR_SHORT_READ, sqlite3.ERROR}
+	codes := []error{sqlite3.CORRUPT, sqlite3.NOTADB, sqlite3.IOERR_DATA, sqlite3.IOERR_SHORT_READ}
 	return slices.ContainsFunc(codes, func(code error) bool { return errors.Is(err, code) })
 }

@@ -67,6 +67,9 @@ func (t transaction) deleteDocuments(table string, documents ...document) error 
 }
 
 func (t transaction) writeDocuments(text string, documents []document) error {
+	if len(documents) == 0 {
+		return nil
+	}
 	statement, err := t.tx.PrepareContext(t.ctx, text)
 	if err != nil {
 		return err
