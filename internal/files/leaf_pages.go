@@ -7,6 +7,11 @@ import (
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
+// WithOwnMemory returns a resolver of the same network, with a budget and a cache of its own.
+func (r *Resolver) WithOwnMemory(limit int) *Resolver {
+	return NewMemory(limit).NewResolver(r.fetcher, r.timeout)
+}
+
 // LeafVisitor receives the directory manifests of a tree.
 type LeafVisitor struct {
 	// IsKnown reports whether a leaf needs no fetch. Visit then gets no entries for it.

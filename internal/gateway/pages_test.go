@@ -112,7 +112,7 @@ func TestNamedSiteOpensInItsOwnOriginAndHasAListing(t *testing.T) {
 		}
 	}
 	v.open("http://localhost/work/Lucia/my%20site").click("Browse the files").requireText("<h1><bdi>Lucia/my site<").requireText("other.txt")
-	if v.click("Details and editions").click("Download as tar"); !strings.Contains(v.header.Get("Content-Disposition"), "my site.tar") {
+	if v.click("Details").click("Download as tar"); !strings.Contains(v.header.Get("Content-Disposition"), "my site.tar") {
 		t.Errorf("the archive has the header %v", v.header)
 	}
 }

@@ -75,11 +75,12 @@ func BenchmarkSearch(b *testing.B) {
 	}
 	a.entries = make([]catalog.Entry, x.countRows("entries")) // The cursor is at their end.
 	x.Follow()
-	for wordCount := 1; wordCount <= 5; wordCount++ {
-		b.Run(fmt.Sprint(wordCount, "-words"), func(b *testing.B) {
-			s := newWordSource(uint64(100 + wordCount))
+	for index, counts := range [][2]int{{1, 1}, {2, 2}, {3, 3}, {4, 4}, {5, 5}, {1, 5}} {
+		b.Run(fmt.Sprintf("%d-to-%d-words", counts[0], counts[1]), func(b *testing.B) {
+			s := newWordSource(uint64(101 + index))
 			var durations []time.Duration
 			for b.Loop() {
+				wordCount := counts[0] + len(durations)%(counts[1]-counts[0]+1)
 				text := s.drawWords(wordCount, " ")
 				if s.IntN(4) == 0 {
 					text = s.drawWords(wordCount-1, " ") + " " + s.drawExtension()

@@ -211,25 +211,27 @@ func (f *databaseFile) isAt(path string) bool {
 }
 
 func (f *databaseFile) runTransaction(ctx context.Context, isReadOnly bool, run func(transaction) error) error {
-	pool := f.writer
+	pool, begin := f.writer, "BEGIN IMMEDIATE"
 	if isReadOnly {
-		pool = f.readers
+		pool, begin = f.readers, "BEGIN"
 	}
 	conn, err := pool.Conn(ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	// With ctx, database/sql would roll back on another goroutine, which can outlive the file.
-	tx, err := conn.BeginTx(context.WithoutCancel(ctx), &sql.TxOptions{ReadOnly: isReadOnly})
+	// A sql.Tx would be rolled back on another goroutine when ctx ends, possibly after the file is replaced.
+	tx := transaction{ctx: ctx, conn: conn}
+	if err = tx.execute(begin); err == nil {
+		err = run(tx)
+	}
+	if err == nil {
+		err = tx.execute("COMMIT")
+	}
 	if err != nil {
-		return err
+		_, _ = conn.ExecContext(context.WithoutCancel(ctx), "ROLLBACK") // SQLite has already done so after some errors.
 	}
-	if err := run(transaction{ctx: ctx, tx: tx}); err != nil {
-		_ = tx.Rollback() // SQLite has already done so after some errors.
-		return err
-	}
-	return tx.Commit()
+	return err
 }
 
 func (f *databaseFile) close() error { return errors.Join(f.readers.Close(), f.writer.Close()) }

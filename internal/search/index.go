@@ -28,6 +28,8 @@ const (
 	pollInterval, minPollInterval = 10 * time.Second, time.Second
 	// maxCatalogAge is how long a read of the catalog counts as current.
 	maxCatalogAge = time.Minute
+	// memoryDivisor gives the index one in so many bytes of the readers' memory, in addition.
+	memoryDivisor = 12
 	// entryBatchSize is the number of entries in one transaction.
 	entryBatchSize = 512
 )
@@ -81,6 +83,10 @@ type poll struct {
 func Open(config Config) (_ *Index, err error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.MaxPublisherSize = cmp.Or(config.MaxPublisherSize, DefaultMaxPublisherSize)
+	// The manifests of a whole archive would evict what readers have cached. A small budget has no room for a second one.
+	if limit := config.Resolver.GetMemoryLimit() / memoryDivisor; limit >= files.MinMemoryLimit {
+		config.Resolver = config.Resolver.WithOwnMemory(limit)
+	}
 	x := &Index{config: config, pollRequested: make(chan struct{}, 1), worksChanged: make(chan struct{}, 1), updateSlot: make(chan struct{}, 1)}
 	if x.database, err = openDatabase(config.Directory, config.Network, config.Logger, x.pollRequested); err != nil {
 		return nil, fmt.Errorf("open the search index in %s: %w", config.Directory, err)

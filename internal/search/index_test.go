@@ -201,6 +201,7 @@ func TestLaterSearchesWaitOnlyBrieflyForAnUnavailableWork(t *testing.T) {
 		if duration := time.Since(startTime); duration > shortStallTimeout {
 			t.Errorf("the second search took %v, expected at most %v", duration, shortStallTimeout)
 		}
+		a.openIndex(Config{}).requireResults("", "c")
 		restore()
 		a.openIndex(Config{}).requireResults("file", "c/file")
 	})

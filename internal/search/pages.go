@@ -68,14 +68,14 @@ func listDirectoryWords(directory string) []string {
 }
 
 func buildFileDocuments(files []manifest.Entry, contextTerms string) (documents []document) {
-	var directory, directoryTerms string
+	directory, sharedTerms := "", contextTerms
 	for index, file := range files {
 		if file.Directory != directory {
 			directory = file.Directory
-			directoryTerms = formatTerms(detailPrefix, listDirectoryWords(directory))
+			sharedTerms = formatTerms(detailPrefix, listDirectoryWords(directory)) + contextTerms
 		}
 		words, length := listIndexWords(file.Name)
-		documents = append(documents, document{rowID: composeRowID(length, int64(index)), terms: formatTerms(titlePrefix, words) + directoryTerms + contextTerms})
+		documents = append(documents, document{rowID: composeRowID(length, int64(index)), terms: formatTerms(titlePrefix, words), sharedTerms: sharedTerms})
 	}
 	return documents
 }
@@ -111,7 +111,7 @@ func (t transaction) addPage(p page, content pageContent, maxPublisherSize int64
 		p.size += int64(len(block))
 	}
 	for _, d := range content.documents {
-		p.size += int64(len(d.terms))
+		p.size += int64(len(d.terms) + len(d.sharedTerms))
 	}
 	var publisherSize int64
 	err = t.scanRow("INSERT INTO publishers VALUES (?1, ?2) ON CONFLICT DO UPDATE SET size = size + ?2 RETURNING size", []any{p.publisher, p.size}, &publisherSize)

@@ -25,9 +25,7 @@ const (
 func (t tier) isOfFiles() bool { return tierFileName <= t && t <= tierFileContext }
 
 const (
-	// minPrefixSize is the number of bytes from which a word counts as a prefix.
-	minPrefixSize = 3
-	// maxProbeCount is the number of matching files up to which one scan serves all of their tiers.
+	// maxProbeCount is the number of matching files that one scan finds for all of their tiers.
 	maxProbeCount = 128
 	// maxNestedWordCount keeps an expression within the stack of FTS5's parser.
 	maxNestedWordCount = 12
@@ -43,7 +41,7 @@ type plan struct {
 	probedRowIDs []int64
 }
 
-// listRowIDs returns the first count row IDs of selected after the row ID after. Those of files include earlier tiers,
+// listRowIDs returns the first count row IDs of selected after the row ID after. Those of files include other tiers,
 // which classifyFile tells apart faster than FTS5 could exclude them.
 func (p *plan) listRowIDs(tx transaction, selected tier, after int64, count int) (_ []int64, err error) {
 	switch {
@@ -53,17 +51,20 @@ func (p *plan) listRowIDs(tx transaction, selected tier, after int64, count int)
 		return tx.listMatches("work_terms", p.buildWorkExpression(selected), after, count)
 	case len(p.words) == 1 && selected == tierFileContext:
 		return nil, nil
-	case len(p.words) > 1 && !p.isProbed:
+	case len(p.words) == 1:
+		return p.listFiles(tx, selected, after, count)
+	case !p.isProbed:
 		p.isProbed = true
 		if p.probedRowIDs, err = p.listFiles(tx, tierFileContext, -1, maxProbeCount); err != nil {
 			return nil, err
 		}
 	}
-	if !p.isProbed || len(p.probedRowIDs) == maxProbeCount {
-		return p.listFiles(tx, selected, after, count)
+	known := slices.DeleteFunc(slices.Clone(p.probedRowIDs), func(rowID int64) bool { return rowID <= after })
+	if len(known) >= count || len(p.probedRowIDs) < maxProbeCount {
+		return known[:min(len(known), count)], nil
 	}
-	remaining := slices.DeleteFunc(slices.Clone(p.probedRowIDs), func(rowID int64) bool { return rowID <= after })
-	return remaining[:min(len(remaining), count)], nil
+	further, err := p.listFiles(tx, selected, max(after, p.probedRowIDs[maxProbeCount-1]), count-len(known))
+	return append(known, further...), err
 }
 
 func (t transaction) listMatches(table, expression string, after int64, count int) ([]int64, error) {
@@ -86,13 +87,7 @@ func (p *plan) buildWorkExpression(selected tier) string {
 	case tierWorkDetails:
 		return "(" + inText + ") NOT (" + inTitle + ")"
 	}
-	prefixes := p.listAlternatives(titlePrefix)
-	for index, word := range p.words {
-		if len(word) >= minPrefixSize {
-			prefixes[index] = `"` + titlePrefix + word + `"*`
-		}
-	}
-	return "(" + strings.Join(prefixes, " AND ") + ") NOT (" + inText + ")"
+	return "(" + strings.Join(p.listAlternatives(titlePrefix, startPrefix), " AND ") + ") NOT (" + inText + ")"
 }
 
 func (p *plan) listFiles(tx transaction, selected tier, after int64, count int) ([]int64, error) {

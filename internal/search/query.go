@@ -218,6 +218,9 @@ func (s *searcher) run(ctx context.Context) (Page, error) {
 	}
 	gaps, err := s.index.findGaps(ctx, s.session)
 	gaps = cmp.Or(gaps, gapsBefore)
+	if s.lastTier == tierRecentWork {
+		gaps = Gaps{IsCatalogBehind: gaps.IsCatalogBehind} // A list of works needs no files.
+	}
 	gaps.UncheckedCount = s.page.Gaps.UncheckedCount
 	s.page.Gaps = gaps
 	return s.page, err

@@ -168,7 +168,7 @@ func FuzzTextMatchesItself(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		indexed, _ := listIndexWords(text)
 		for _, word := range listQueryWords(text) {
-			if !slices.Contains(indexed, word) || word == "" || strings.ContainsAny(word, "\"* \x00"+detailPrefix+contextPrefix) {
+			if !slices.Contains(indexed, word) || word == "" || strings.ContainsAny(word, "\"* \x00"+detailPrefix+contextPrefix+startPrefix) {
 				t.Errorf("%q has the query word %q and the indexed words %q", text, word, indexed)
 			}
 		}

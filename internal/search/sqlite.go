@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/driver"
@@ -43,6 +44,10 @@ var registerVFS = sync.OnceFunc(func() { vfs.Register(vfsName, unmappedVFS{vfs.F
 func openSQLite(path string) (*sql.DB, error) {
 	registerVFS()
 	return driver.Open("file:"+url.PathEscape(path)+"?vfs="+vfsName, func(conn *sqlite3.Conn) error {
+		// Another process can keep the write lock for as long as it builds the index. A context ends the wait.
+		if err := conn.BusyTimeout(time.Hour); err != nil {
+			return err
+		}
 		if err := conn.Exec("PRAGMA journal_size_limit = 16777216; PRAGMA synchronous = normal; SELECT count(*) FROM sqlite_schema"); err != nil {
 			return err
 		}

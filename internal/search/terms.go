@@ -17,7 +17,12 @@ const (
 	detailPrefix = "§"
 	// contextPrefix marks, in a file, those of its work.
 	contextPrefix = "¶"
+	// startPrefix marks the starts of the words of a work's title and name. A prefix query of FTS5 would merge many postings.
+	startPrefix = "«"
 )
+
+// A start of a word has minStartSize to maxStartSize bytes.
+const minStartSize, maxStartSize = 3, 24
 
 // maxContextWordCount bounds the terms that a work adds to each of its files.
 const maxContextWordCount = 12
@@ -40,6 +45,8 @@ func getDocumentID(rowID int64) int64 { return rowID & (1<<documentIDBits - 1) }
 type document struct {
 	rowID int64
 	terms string
+	// sharedTerms follow terms. The files of a directory share one copy, which can be longer than their entries.
+	sharedTerms string
 }
 
 func formatTerms(prefix string, words []string) string {
@@ -63,8 +70,20 @@ func buildWorkDocument(workID int64, entry catalog.Entry) document {
 		details += " " + value
 	}
 	detailWords, _ := listIndexWords(details)
-	terms := formatTerms(titlePrefix, append(titleWords, nameWords...)) + formatTerms(detailPrefix, append(detailWords, entry.CID.String()))
+	titleWords = append(titleWords, nameWords...)
+	terms := formatTerms(titlePrefix, titleWords) + formatTerms(startPrefix, listStarts(titleWords)) + formatTerms(detailPrefix, append(detailWords, entry.CID.String()))
 	return document{rowID: composeRowID(cmp.Or(titleLength, nameLength, maxRankLength), workID), terms: terms}
+}
+
+func listStarts(words []string) (starts []string) {
+	for _, word := range words {
+		for size := range word {
+			if minStartSize <= size && size <= maxStartSize {
+				starts = append(starts, word[:size])
+			}
+		}
+	}
+	return starts
 }
 
 // buildContextTerms lets a query such as "melville whale" combine words of a work with those of a path.

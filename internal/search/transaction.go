@@ -10,18 +10,18 @@ import (
 
 // transaction runs statements until ctx ends.
 type transaction struct {
-	ctx context.Context
-	tx  *sql.Tx
+	ctx  context.Context
+	conn *sql.Conn
 }
 
 func (t transaction) execute(statement string, arguments ...any) error {
-	_, err := t.tx.ExecContext(t.ctx, statement, arguments...)
+	_, err := t.conn.ExecContext(t.ctx, statement, arguments...)
 	return err
 }
 
 // scanRow leaves targets unchanged if query has no row.
 func (t transaction) scanRow(query string, arguments []any, targets ...any) error {
-	if err := t.tx.QueryRowContext(t.ctx, query, arguments...).Scan(targets...); !errors.Is(err, sql.ErrNoRows) {
+	if err := t.conn.QueryRowContext(t.ctx, query, arguments...).Scan(targets...); !errors.Is(err, sql.ErrNoRows) {
 		return err
 	}
 	return nil
@@ -29,7 +29,7 @@ func (t transaction) scanRow(query string, arguments []any, targets ...any) erro
 
 // listRows scans each row of query into the fields that listTargets returns.
 func listRows[Row any](t transaction, listTargets func(*Row) []any, query string, arguments ...any) (list []Row, _ error) {
-	rows, err := t.tx.QueryContext(t.ctx, query, arguments...)
+	rows, err := t.conn.QueryContext(t.ctx, query, arguments...)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func (t transaction) writeDocuments(text string, documents []document) error {
 	if len(documents) == 0 {
 		return nil
 	}
-	statement, err := t.tx.PrepareContext(t.ctx, text)
+	statement, err := t.conn.PrepareContext(t.ctx, text)
 	if err != nil {
 		return err
 	}
@@ -78,7 +78,7 @@ func (t transaction) writeDocuments(text string, documents []document) error {
 	// FTS5 writes a segment whenever a row ID is below the previous one.
 	slices.SortFunc(documents, func(a, b document) int { return cmp.Compare(a.rowID, b.rowID) })
 	for _, d := range documents {
-		if _, err := statement.ExecContext(t.ctx, d.rowID, d.terms); err != nil {
+		if _, err := statement.ExecContext(t.ctx, d.rowID, d.terms+d.sharedTerms); err != nil {
 			return err
 		}
 	}
