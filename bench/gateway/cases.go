@@ -63,11 +63,14 @@ type usage struct {
 	udpBytes float64
 }
 
-func (b *benchmark) runCase(current loadCase, v *variant) ([]rig.Figure, error) {
-	namespace := b.namespaces.Near
+func (b *benchmark) runCase(current loadCase, v *rig.Variant) ([]rig.Figure, error) {
+	if err := b.prepareVariant(v); err != nil {
+		return nil, err
+	}
+	namespace := b.Namespaces.Near
 	if current.link != nil {
-		namespace = b.namespaces.Far
-		defer b.namespaces.StartDelayLine(*current.link, b.nodeCores[0])()
+		namespace = b.Namespaces.Far
+		defer b.Namespaces.StartDelayLine(*current.link, b.nodeCores[0])()
 	}
 	s, err := b.startServer(v, rig.Host{Cores: b.testedCores, Namespace: namespace}, b.GatewayFlags)
 	if err != nil {
@@ -75,7 +78,7 @@ func (b *benchmark) runCase(current loadCase, v *variant) ([]rig.Figure, error) 
 	}
 	defer rig.StopProcess(s.process)
 	plan := loadPlan{
-		Address: s.address, ContentPath: b.content.Path, LargeSize: largeFileSize,
+		Address: s.address, ContentPath: b.Content.Path, LargeSize: largeFileSize,
 		Groups: current.groups, WarmUp: current.warmUp, MeasuredTime: b.Duration,
 	}
 	for index := range b.Files {

@@ -37,38 +37,20 @@ type server struct {
 	treeURL string
 }
 
-// variant is a lumen binary and its network. nginx has no devnet.
-type variant struct {
-	name   string
-	devnet *rig.Devnet
-	cid    string
-}
-
-func (b *benchmark) newVariant(argument string) (*variant, error) {
-	name, path, _ := strings.Cut(argument, "=")
-	path, err := filepath.Abs(cmp.Or(path, name))
-	directory := filepath.Join(b.directory, "devnet-"+strings.ReplaceAll(name, "/", "-"))
-	return &variant{name: name, devnet: &rig.Devnet{Binary: path, Directory: directory}}, err
-}
-
-// prepareVariant starts the network of v and uploads the tree, unless it has done so before.
-func (b *benchmark) prepareVariant(v *variant) (err error) {
-	if v.devnet == nil || v.cid != "" {
+func (b *benchmark) prepareVariant(v *rig.Variant) error {
+	if v.Devnet == nil {
 		return nil
 	}
-	if err := v.devnet.Start(rig.Host{Cores: b.nodeCores, Namespace: b.namespaces.Near}, nodeCount); err != nil {
-		return err
-	}
-	v.cid, err = v.devnet.PutOnce(rig.Host{Cores: b.testedCores, Namespace: b.namespaces.Near}, b.getTreePath(), filepath.Base(b.getTreePath()))
-	return err
+	near := b.Namespaces.Near
+	return v.Prepare(rig.Host{Cores: b.nodeCores, Namespace: near}, rig.Host{Cores: b.testedCores, Namespace: near}, b.getTreePath(), filepath.Base(b.getTreePath()))
 }
 
 // startServer returns one with an empty cache.
-func (b *benchmark) startServer(v *variant, host rig.Host, flags []string) (*server, error) {
-	if v.devnet == nil {
+func (b *benchmark) startServer(v *rig.Variant, host rig.Host, flags []string) (*server, error) {
+	if v.Devnet == nil {
 		return b.startNginx(host)
 	}
-	process := v.devnet.Command(host, append([]string{"gateway", "--json", "--no-local-node", "--listen", "127.0.0.1:0"}, flags...)...)
+	process := v.Devnet.Command(host, append([]string{"gateway", "--json", "--no-local-node", "--listen", "127.0.0.1:0"}, flags...)...)
 	output, err := process.StdoutPipe()
 	if err = cmp.Or(err, process.Start()); err != nil {
 		return nil, err
@@ -80,15 +62,15 @@ func (b *benchmark) startServer(v *variant, host rig.Host, flags []string) (*ser
 		rig.StopProcess(process)
 		return nil, fmt.Errorf("start the gateway: %w", err)
 	}
-	return &server{process: process, processIDs: []int{process.Process.Pid}, address: parsed.Host, treeURL: "/lumen/" + v.cid}, nil
+	return &server{process: process, processIDs: []int{process.Process.Pid}, address: parsed.Host, treeURL: "/lumen/" + v.CID}, nil
 }
 
 func (b *benchmark) startNginx(host rig.Host) (*server, error) {
-	path := filepath.Join(b.directory, "nginx.conf")
+	path := filepath.Join(b.Directory, "nginx.conf")
 	if err := os.WriteFile(path, fmt.Appendf(nil, nginxConfiguration, len(host.Cores), nginxAddress, b.getTreePath()), 0o644); err != nil {
 		return nil, err
 	}
-	s := &server{process: host.Command("nginx", "-e", "stderr", "-p", b.directory, "-c", path), address: nginxAddress}
+	s := &server{process: host.Command("nginx", "-e", "stderr", "-p", b.Directory, "-c", path), address: nginxAddress}
 	if err := s.process.Start(); err != nil {
 		return nil, err
 	}

@@ -12,7 +12,7 @@ import (
 // benchmarkCase is a measurement of one process on coreCount cores.
 type benchmarkCase struct {
 	name      string
-	measure   func(*benchmark, benchmarkCase, *variant) ([]rig.Figure, error)
+	measure   func(*benchmark, benchmarkCase, *rig.Variant) ([]rig.Figure, error)
 	coreCount int
 	path      path
 	// protocols are the streams that run beside Lumen. Their sender is the process under test if isSender.
@@ -63,19 +63,19 @@ func (p path) hasDelayLine() bool { return p.link.BitsPerSecond > 0 }
 
 func (b *benchmark) runOnPath(p path, measure func() ([]rig.Figure, error)) (figures []rig.Figure, err error) {
 	if p.hasDelayLine() {
-		defer b.namespaces.StartDelayLine(p.link, b.delayLineCore)()
+		defer b.Namespaces.StartDelayLine(p.link, b.delayLineCore)()
 	}
-	if err = b.namespaces.SetOffload(!p.lacksOffloads); err == nil {
+	if err = b.Namespaces.SetOffload(!p.lacksOffloads); err == nil {
 		figures, err = measure()
 	}
-	return figures, errors.Join(err, b.namespaces.SetOffload(true))
+	return figures, errors.Join(err, b.Namespaces.SetOffload(true))
 }
 
 // getTestedHost returns where the process under test runs.
 func (b *benchmark) getTestedHost(c benchmarkCase) rig.Host {
 	host := b.getNearHost(b.testedCores[:c.coreCount])
 	if c.path.hasDelayLine() {
-		host.Namespace = b.namespaces.Far
+		host.Namespace = b.Namespaces.Far
 	}
 	return host
 }

@@ -16,21 +16,21 @@ import (
 
 // measureClient times run, which returns the CPU time of the command that it has run against devnet.
 func (b *benchmark) measureClient(devnet *rig.Devnet, run func() (time.Duration, error)) ([]rig.Figure, error) {
-	size, startTime, nodeStart := len(b.content.Data), time.Now(), devnet.GetCPUTime()
+	size, startTime, nodeStart := len(b.Content.Data), time.Now(), devnet.GetCPUTime()
 	cpuTime, err := run()
 	return append(rig.DescribeTransfer(size, time.Since(startTime), cpuTime), rig.DescribeCost("s/GB of peers", size, devnet.GetCPUTime()-nodeStart)), err
 }
 
 // measurePut uses a network of its own, since one that has the content would store nothing.
-func (b *benchmark) measurePut(c benchmarkCase, v *variant) ([]rig.Figure, error) {
-	empty := &variant{devnet: &rig.Devnet{Binary: v.devnet.Binary, Directory: filepath.Join(b.directory, "empty")}}
-	defer os.RemoveAll(empty.devnet.Directory)
-	defer empty.devnet.Stop()
-	if err := empty.devnet.Start(b.getNearHost(b.peerCores), nodeCount); err != nil {
+func (b *benchmark) measurePut(c benchmarkCase, v *rig.Variant) ([]rig.Figure, error) {
+	empty := &rig.Variant{Devnet: &rig.Devnet{Binary: v.Devnet.Binary, Directory: filepath.Join(b.Directory, "empty")}}
+	defer os.RemoveAll(empty.Devnet.Directory)
+	defer empty.Devnet.Stop()
+	if err := empty.Devnet.Start(b.getNearHost(b.peerCores), rig.NodeCount); err != nil {
 		return nil, err
 	}
-	figures, err := b.measureClient(empty.devnet, func() (cpuTime time.Duration, err error) {
-		empty.cid, cpuTime, err = empty.devnet.Put(b.getTestedHost(c), b.content.Path)
+	figures, err := b.measureClient(empty.Devnet, func() (cpuTime time.Duration, err error) {
+		empty.CID, cpuTime, err = empty.Devnet.Put(b.getTestedHost(c), b.Content.Path)
 		return cpuTime, err
 	})
 	if err == nil {
@@ -39,11 +39,11 @@ func (b *benchmark) measurePut(c benchmarkCase, v *variant) ([]rig.Figure, error
 	return figures, err
 }
 
-func (b *benchmark) measureGet(c benchmarkCase, v *variant) ([]rig.Figure, error) {
-	outputPath := filepath.Join(b.directory, "output")
+func (b *benchmark) measureGet(c benchmarkCase, v *rig.Variant) ([]rig.Figure, error) {
+	outputPath := filepath.Join(b.Directory, "output")
 	defer os.Remove(outputPath)
-	figures, err := b.measureClient(v.devnet, func() (time.Duration, error) {
-		command := v.devnet.Command(b.getTestedHost(c), "get", v.cid, "--no-local-node", "--output", outputPath)
+	figures, err := b.measureClient(v.Devnet, func() (time.Duration, error) {
+		command := v.Devnet.Command(b.getTestedHost(c), "get", v.CID, "--no-local-node", "--output", outputPath)
 		if err := command.Run(); err != nil {
 			return 0, err
 		}
@@ -52,12 +52,12 @@ func (b *benchmark) measureGet(c benchmarkCase, v *variant) ([]rig.Figure, error
 	if err != nil {
 		return nil, err
 	}
-	return figures, b.content.VerifyFile(outputPath)
+	return figures, b.Content.VerifyFile(outputPath)
 }
 
-func (b *benchmark) measureCat(c benchmarkCase, v *variant) ([]rig.Figure, error) {
-	return b.measureClient(v.devnet, func() (time.Duration, error) {
-		return runVerified(v.devnet.Command(b.getTestedHost(c), "cat", v.cid, "--no-local-node"), b.content.Data)
+func (b *benchmark) measureCat(c benchmarkCase, v *rig.Variant) ([]rig.Figure, error) {
+	return b.measureClient(v.Devnet, func() (time.Duration, error) {
+		return runVerified(v.Devnet.Command(b.getTestedHost(c), "cat", v.CID, "--no-local-node"), b.Content.Data)
 	})
 }
 

@@ -26,14 +26,14 @@ const (
 	handshakeDuration    = 3 * time.Second
 )
 
-func (b *benchmark) measureHandshakes(c benchmarkCase, v *variant) ([]rig.Figure, error) {
+func (b *benchmark) measureHandshakes(c benchmarkCase, v *rig.Variant) ([]rig.Figure, error) {
 	return b.runSingleNode(c, v, func(processID int) ([]rig.Figure, error) {
 		executable, err := os.Executable()
 		if err != nil {
 			return nil, err
 		}
 		cpuStart := rig.GetCPUTime(processID)
-		output, err := b.getNearHost(b.peerCores).Command(executable, "handshakes", v.devnet.GetNetworkPath()).Output()
+		output, err := b.getNearHost(b.peerCores).Command(executable, "handshakes", v.Devnet.GetNetworkPath()).Output()
 		cpuTime := rig.GetCPUTime(processID) - cpuStart
 		var count float64
 		if err == nil {

@@ -21,8 +21,8 @@ import (
 const holderReaderCount = 4
 
 // runSingleNode replaces the devnet of v by its first node, as the process under test, and calls measure.
-func (b *benchmark) runSingleNode(c benchmarkCase, v *variant, measure func(processID int) ([]rig.Figure, error)) ([]rig.Figure, error) {
-	d, node := v.devnet, v.devnet.Nodes[0]
+func (b *benchmark) runSingleNode(c benchmarkCase, v *rig.Variant, measure func(processID int) ([]rig.Figure, error)) ([]rig.Figure, error) {
+	d, node := v.Devnet, v.Devnet.Nodes[0]
 	d.Stop()
 	network, err := lumen.LoadNetwork(d.GetNetworkPath())
 	if err != nil {
@@ -55,10 +55,10 @@ func (b *benchmark) runSingleNode(c benchmarkCase, v *variant, measure func(proc
 }
 
 // measureHolder first reads a part of the content without timing, so that the holder has measured its uplink.
-func (b *benchmark) measureHolder(c benchmarkCase, v *variant) ([]rig.Figure, error) {
+func (b *benchmark) measureHolder(c benchmarkCase, v *rig.Variant) ([]rig.Figure, error) {
 	return b.runSingleNode(c, v, func(processID int) ([]rig.Figure, error) {
 		const warmUpSize = 200e6
-		size, readerCores := len(b.content.Data), append(rig.Cores{b.testedCores[testedCoreCount-1]}, b.peerCores...)
+		size, readerCores := len(b.Content.Data), append(rig.Cores{b.testedCores[testedCoreCount-1]}, b.peerCores...)
 		if _, err := b.readParts(v, readerCores, size-min(size, warmUpSize)); err != nil {
 			return nil, err
 		}
@@ -70,15 +70,15 @@ func (b *benchmark) measureHolder(c benchmarkCase, v *variant) ([]rig.Figure, er
 }
 
 // readParts divides the content from offset among concurrent readers, and returns their CPU time.
-func (b *benchmark) readParts(v *variant, cores rig.Cores, offset int) (time.Duration, error) {
+func (b *benchmark) readParts(v *rig.Variant, cores rig.Cores, offset int) (time.Duration, error) {
 	var readers errgroup.Group
 	var totalTime atomic.Int64
-	size := len(b.content.Data) - offset
+	size := len(b.Content.Data) - offset
 	for index := range holderReaderCount {
 		start, end := offset+index*size/holderReaderCount, offset+(index+1)*size/holderReaderCount
 		readers.Go(func() error {
-			command := v.devnet.Command(b.getNearHost(cores), "cat", v.cid, "--no-local-node", "--offset", strconv.Itoa(start), "--length", strconv.Itoa(end-start))
-			cpuTime, err := runVerified(command, b.content.Data[start:end])
+			command := v.Devnet.Command(b.getNearHost(cores), "cat", v.CID, "--no-local-node", "--offset", strconv.Itoa(start), "--length", strconv.Itoa(end-start))
+			cpuTime, err := runVerified(command, b.Content.Data[start:end])
 			totalTime.Add(int64(cpuTime))
 			return err
 		})

@@ -114,17 +114,17 @@ func receiveRoofline(content *rig.Content) (byteCount int, err error) {
 
 // measureWrite is the limit of `get` on this file system. A file takes one write at a time, so more cores do not help.
 func (b *benchmark) measureWrite() ([]rig.Figure, error) {
-	path := filepath.Join(b.directory, "output")
+	path := filepath.Join(b.Directory, "output")
 	defer os.Remove(path)
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err
 	}
 	startTime, cpuStart := time.Now(), rig.GetCPUTime(os.Getpid())
-	for piece := range slices.Chunk(b.content.Data, chunk.MaxSize) {
+	for piece := range slices.Chunk(b.Content.Data, chunk.MaxSize) {
 		if _, err := file.Write(piece); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
 	}
-	return rig.DescribeTransfer(len(b.content.Data), time.Since(startTime), rig.GetCPUTime(os.Getpid())-cpuStart), file.Close()
+	return rig.DescribeTransfer(len(b.Content.Data), time.Since(startTime), rig.GetCPUTime(os.Getpid())-cpuStart), file.Close()
 }

@@ -50,7 +50,7 @@ func (b *benchmark) measureStream(c benchmarkCase, protocol string) ([]rig.Figur
 	if c.isSender {
 		senderHost, receiverHost = receiverHost, senderHost
 	}
-	arguments := []string{"stream", protocol, b.content.Path, strconv.Itoa(len(b.content.Data))}
+	arguments := []string{"stream", protocol, b.Content.Path, strconv.Itoa(len(b.Content.Data))}
 	sender := senderHost.Command(executable, append(arguments, "--send")...)
 	senderOutput, err := sender.StdoutPipe()
 	if err == nil {
