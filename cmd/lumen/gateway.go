@@ -96,6 +96,11 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	}
 	limits := cmd.computeLimits()
 	cmd.memoryLimit = int(limits.clientMemory)
+	// With a small --memory, the unused parts of huge pages would matter.
+	hasAmpleMemory := os.Getenv("GOMEMLIMIT") == "" && limits.clientMemory == int64(cmd.Memory)
+	if hasAmpleMemory {
+		adviseHugePages(int(min(limits.runtimeMemory/8*7, math.MaxInt/2)))
+	}
 	client, err := cmd.openClient(ctx, c)
 	if err != nil {
 		return err
@@ -104,7 +109,7 @@ func (cmd *gatewayCommand) Run(ctx context.Context, c *console) error {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limits.runtimeMemory)
 	}
-	if os.Getenv("GOMEMLIMIT") == "" && os.Getenv("GOGC") == "" && limits.clientMemory == int64(cmd.Memory) {
+	if hasAmpleMemory && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gatewayGCPercent)
 	}
 	logger := c.newLogger(cmd.LogLevel)
