@@ -11,6 +11,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -25,6 +26,7 @@ type Catalog interface {
 
 // Client is safe for concurrent use.
 type Client struct {
+	Network  *identity.Network
 	Resolver *files.Resolver
 	Catalog  Catalog
 	// HasConnected reports whether any node has completed a handshake.
@@ -62,7 +64,7 @@ func (c *Client) Serve(ctx context.Context, request Request, send SendFunc) {
 	defer cancel(nil)
 	timer := time.AfterFunc(connectTimeout, func() {
 		if !c.HasConnected() {
-			cancel(errNoPeers)
+			cancel(newNoPeersError(c.Network))
 		}
 	})
 	defer timer.Stop()

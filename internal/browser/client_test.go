@@ -17,6 +17,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/files/filestest"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -160,10 +161,13 @@ func (silentFetcher) StartFetch(ctx context.Context, _ download.Request) <-chan 
 
 func TestClientWithoutPeersNamesTheCause(t *testing.T) {
 	_, cid := newClient(t, map[string]string{"file": ""})
-	synctest.Test(t, func(t *testing.T) {
-		client := &Client{Resolver: files.NewResolver(silentFetcher{}, 0), HasConnected: func() bool { return false }}
-		if _, messages := collectAnswer(t, client, Request{Method: "open", Text: cid.String()}); messages[0].Failure.Detail != errNoPeers.Error() {
-			t.Errorf("the failure is %+v, expected %q", messages[0].Failure, errNoPeers)
-		}
-	})
+	for address, expected := range map[string]error{"192.0.2.1:4747": errNoPeers, "127.0.0.1:4747": errNoLoopbackPeers} {
+		synctest.Test(t, func(t *testing.T) {
+			network := &identity.Network{Bootstrap: []identity.BootstrapPeer{{Address: address}}}
+			client := &Client{Network: network, Resolver: files.NewResolver(silentFetcher{}, 0), HasConnected: func() bool { return false }}
+			if _, messages := collectAnswer(t, client, Request{Method: "open", Text: cid.String()}); messages[0].Failure.Detail != expected.Error() {
+				t.Errorf("the failure is %+v, expected %q", messages[0].Failure, expected)
+			}
+		})
+	}
 }

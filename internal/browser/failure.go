@@ -3,18 +3,30 @@ package browser
 import (
 	"errors"
 	"io/fs"
+	"net/netip"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
 var (
-	errNoPeers      = errors.New("no bootstrap peer of the network file has answered")
-	errInvalidRange = errors.New("the range is malformed or outside the file")
+	errNoPeers         = errors.New("no bootstrap peer of the network file has answered")
+	errNoLoopbackPeers = errors.New("no bootstrap peer on loopback has answered")
+	errInvalidRange    = errors.New("the range is malformed or outside the file")
 )
+
+func newNoPeersError(network *identity.Network) error {
+	for _, peer := range network.Bootstrap {
+		if address, _ := netip.ParseAddrPort(peer.Address); !address.Addr().IsLoopback() {
+			return errNoPeers
+		}
+	}
+	return errNoLoopbackPeers
+}
 
 // Failure is what the page shows of an error.
 type Failure struct {
@@ -33,6 +45,8 @@ var failures = []struct {
 }{
 	{errNoPeers, Failure{Cause: "No bootstrap peer has answered.", IsRetryable: true,
 		NextStep: "Check your connection, and whether a firewall, VPN or extension blocks WebRTC. If other networks fail too, this page may be outdated: use another mirror, or a gateway."}},
+	{errNoLoopbackPeers, Failure{Cause: "No bootstrap peer has answered, and all of them are on loopback, as in a devnet.", IsRetryable: true,
+		NextStep: "Start the nodes on this machine, and use Chromium while the machine has a network connection. Firefox opens no WebRTC connection to loopback."}},
 	{manifest.ErrInvalidCID, Failure{Cause: "This is not a CID, a name or a link.",
 		NextStep: "A CID has 59 characters, and starts with bafkr4i or bafyr4i. A name is PUBLISHER/NAME. Check that it was copied whole."}},
 	{catalog.ErrInvalidName, Failure{Cause: "This is not a valid name or search text.", NextStep: "Check its spelling and its length."}},

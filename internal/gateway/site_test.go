@@ -6,6 +6,7 @@ import (
 	"path"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -68,6 +69,18 @@ func TestSiteHostServesTheOnlyNameThatItCanMean(t *testing.T) {
 	} {
 		if body := sendRequest(handler, http.MethodGet, "http://"+label+".lumen.localhost/").Body.String(); !strings.HasPrefix(body, expected) {
 			t.Errorf("%s: body %q, expected %q", label, body, expected)
+		}
+	}
+}
+
+func TestWebClientIsNotOnTheOriginOfASite(t *testing.T) {
+	store := new(filestest.Store)
+	site := "http://" + path.Base(putTree(t, store, map[string]string{"web/main.js": "archived"})) + ".lumen.localhost"
+	client := http.FileServerFS(fstest.MapFS{"main.js": {Data: []byte("client")}})
+	handler := New(Config{Resolver: files.NewResolver(store, 0), WebClient: client})
+	for origin, expected := range map[string]string{"http://localhost": "client", site: "archived"} {
+		if body := sendRequest(handler, http.MethodGet, origin+"/web/main.js").Body.String(); body != expected {
+			t.Errorf("%s serves %q, expected %q", origin, body, expected)
 		}
 	}
 }

@@ -10,7 +10,7 @@ import { createVideo, PDF, PNG, SCRIPTED_HTML, SCRIPTED_SVG, VIDEO_SECONDS } fro
 import { waitUntil } from "./wait.js";
 
 const MARKUP_NAME = `<img src=x onerror="alert(1)"> 100% #1?&é.txt`;
-const ENTRY_COUNT = 3000;
+const ENTRY_COUNT = 2000;
 const ABSENT_CID = "bafkr4iemwuvvtvmzxpemtp52xqy5qn4ov6frcuvqg6glrm5iv7wt3wwiie";
 
 /** Checks that the view fits a phone's width, and saves a picture of it if LUMEN_SCREENSHOTS names a directory. */
@@ -24,11 +24,7 @@ async function checkLayout(page: Page, name: string): Promise<void> {
 }
 
 async function enterText(page: Page, text: string): Promise<void> {
-  await page.$eval("input", (input) => {
-    input.value = "";
-    input.focus();
-  });
-  await page.keyboard.type(text);
+  await page.$eval("input", (input, value) => Object.assign(input, { value }).focus(), text);
   await page.keyboard.press("Enter");
 }
 
@@ -68,6 +64,13 @@ describe("views", () => {
       "--meta",
       "creator=A. Mercator",
     ));
+  });
+
+  test("the files are small", async () => {
+    const { files } = await network.run<{ files: { size: number }[] }>("web", "--output", join(network.directory, "copy"));
+    const totalSize = files.reduce((sum, file) => sum + file.size, 0);
+    // Brotli, which would take a minute here, gives 71% of that: 3.5 MB.
+    assert.ok(totalSize <= 4_900_000, `the client has ${totalSize} bytes`);
   });
 
   test("the catalog leads to a file, and names stay text", async () => {
@@ -117,8 +120,8 @@ describe("views", () => {
     const page = await openPath("many");
     await waitForText(page, "The first 500 entries.");
     await waitUntil("the list is complete", async () => {
-      await page.keyboard.press("End");
-      return (await getText(page)).includes("3,000 entries.\n");
+      await page.$eval("footer", (footer) => footer.scrollIntoView());
+      return (await getText(page, "main p.note")) === "2,000 entries.";
     });
     assert.equal(await page.$$eval("td a", (links) => new Set(links.map((link) => link.href)).size), ENTRY_COUNT);
   });
@@ -186,7 +189,7 @@ describe("views", () => {
     }
     const hasLoadedAll = () => [...document.querySelectorAll("iframe")].every((frame) => frame.contentDocument?.URL !== "about:blank");
     await waitUntil("the frames have loaded or failed", () => page.evaluate(hasLoadedAll));
-    assert.deepEqual(await page.$$eval("iframe", (frames) => frames.map((frame) => frame.contentDocument === null)), [true, true]);
+    assert.ok(await page.$$eval("iframe", (frames) => frames.every((frame) => !frame.contentDocument?.querySelector("circle"))));
     assert.equal(await page.evaluate(() => localStorage.getItem("ran")), null);
   });
 

@@ -40,7 +40,7 @@ func startClient(host js.Value) error {
 	if err != nil {
 		return fmt.Errorf("network file: %w", err)
 	}
-	client, dialer := new(browser.Client), newDialer()
+	client, dialer := &browser.Client{Network: network}, newDialer()
 	dialer.host = host.Call("connect", map[string]any{
 		"serve": js.FuncOf(func(_ js.Value, arguments []js.Value) any {
 			return serveRequest(client, arguments[0].String(), arguments[1])
