@@ -95,7 +95,7 @@ func (c *Client) sendItem(ctx context.Context, t target, send SendFunc) error {
 			return err
 		}
 		item.MediaType = media.DetectType(head)
-		if t.reference.Path == "" {
+		if t.reference.Path == "" && path.Ext(item.Name) == "" {
 			item.Name += media.FindExtension(item.MediaType)
 		}
 	}

@@ -199,6 +199,16 @@ describe("views", () => {
     await checkLayout(page, "no-webrtc");
   });
 
+  test("a client that cannot start says why", async () => {
+    const directory = join(fixture.siteDirectory, "damaged");
+    await network.run("web", "--output", directory);
+    await waitForText(await fixture.openPage(`file://${directory}/index.html`), "This page does not work as a local file.");
+    writeFileSync(join(directory, "network.txt"), "id = 1");
+    const page = await fixture.openPage("/damaged/");
+    await waitForText(page, "The client could not be loaded.");
+    assert.match(await page.$eval("details", (details) => details.textContent), /network file/);
+  });
+
   test("without a secure context, a file is saved and an image says what to do", async () => {
     const page = await fixture.openPage(`${CLIENT_URL.replace("localhost", READER_ADDRESS)}#library/atlas/drawing.svg`);
     await waitForText(page, "Open it with https://");

@@ -53,49 +53,55 @@ export interface ReadOptions {
   onError(error: unknown): void;
 }
 
+/** Returns once the Go client runs. A later crash aborts crash. */
+async function startWorker(crash: AbortController, onStatus: (openCount: number) => void): Promise<PostToWorker> {
+  if (location.protocol === "file:") {
+    throw new ClientError({ cause: "This page does not work as a local file.", nextStep: "Serve its directory with any web server." });
+  }
+  const worker = new Worker(`worker.js?${BUILD_ID}`);
+  const post: PostToWorker = (message, transfer) => worker.postMessage(message, transfer);
+  const dialer = Dialer.create(post);
+  const started = new Promise<void>((resolve, reject) => {
+    crash.signal.onabort = () => {
+      worker.terminate();
+      reject(crash.signal.reason);
+    };
+    worker.onerror = ({ message }) => crash.abort(new Error(message ?? "worker.js could not be loaded"));
+    worker.onmessage = async ({ data: message }: MessageEvent<WorkerToPage>) => {
+      switch (message.kind) {
+        case "ready":
+          return message.hasDataChannels ? resolve() : reject(createWebRtcError("Workers have no RTCDataChannel."));
+        case "crash":
+          return crash.abort(new ClientError(message.failure));
+        case "status":
+          return onStatus(message.openCount);
+        case "dial":
+          return (await dialer).dial(message.id, message.answer);
+        case "close":
+          return (await dialer).close(message.id);
+      }
+    };
+  });
+  await Promise.all([dialer, started]);
+  return post;
+}
+
 export class Client {
-  readonly #post: PostToWorker;
-  readonly #ready: Promise<void>;
   /** Aborts every request when the worker stops. */
   readonly #crash = new AbortController();
+  readonly #post: Promise<PostToWorker>;
 
   constructor(onStatus: (openCount: number) => void) {
-    const worker = new Worker(`worker.js?${BUILD_ID}`);
-    this.#post = (message, transfer) => worker.postMessage(message, transfer);
-    const dialer = Dialer.create(this.#post);
-    const started = new Promise<void>((resolve, reject) => {
-      this.#crash.signal.onabort = () => reject(this.#crash.signal.reason);
-      worker.onerror = ({ message }) => this.#crash.abort(new Error(message ?? "worker.js could not be loaded"));
-      worker.onmessage = async ({ data: message }: MessageEvent<WorkerToPage>) => {
-        switch (message.kind) {
-          case "ready":
-            return message.hasDataChannels ? resolve() : reject(createWebRtcError("Workers have no RTCDataChannel."));
-          case "crash":
-            return this.#crash.abort(new ClientError(message.failure));
-          case "status":
-            return onStatus(message.openCount);
-          case "dial":
-            return (await dialer).dial(message.id, message.answer);
-          case "close":
-            return (await dialer).close(message.id);
-        }
-      };
-    });
-    this.#ready = Promise.all([dialer, started]).then(
-      () => undefined,
-      (error: unknown) => {
-        worker.terminate();
-        this.#crash.abort(error);
-      },
-    );
+    this.#post = startWorker(this.#crash, onStatus);
+    this.#post.catch((error: unknown) => this.#crash.abort(error));
   }
 
   async request(request: ClientRequest, callerSignal: AbortSignal): Promise<Answer> {
-    await this.#ready;
+    const post = await this.#post;
     const signal = AbortSignal.any([callerSignal, this.#crash.signal]);
     signal.throwIfAborted();
     const { readable, writable } = new TransformStream<Message, Message>();
-    this.#post({ kind: "request", request, output: writable }, [writable]);
+    post({ kind: "request", request, output: writable }, [writable]);
     return new Answer(readable, signal);
   }
 

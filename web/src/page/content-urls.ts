@@ -32,11 +32,17 @@ async function registerServiceWorker(): Promise<string> {
       worker?.addEventListener("statechange", checkState);
       checkState();
     });
-    setInterval(() => registration.active?.postMessage(null), KEEPALIVE_INTERVAL);
-    const { port1, port2 } = new MessageChannel();
-    registration.active?.postMessage(null, [port2]);
     return await new Promise((resolve) => {
-      port1.onmessage = ({ data }: MessageEvent<string>) => resolve(data);
+      const requestPageId = () => {
+        const { port1, port2 } = new MessageChannel();
+        port1.onmessage = ({ data }: MessageEvent<string>) => {
+          port1.close();
+          resolve(data);
+        };
+        registration.active?.postMessage(null, [port2]);
+      };
+      requestPageId();
+      setInterval(requestPageId, KEEPALIVE_INTERVAL); // A worker that is being replaced loses its messages.
     });
   } catch (error) {
     throw new ClientError({

@@ -76,6 +76,7 @@ export async function renderFile(view: View, file: Item): Promise<void> {
     view.container.append(createNote("This browser has no viewer for this type. Save the file to open it."));
     return;
   }
+  viewer.setAttribute("controlslist", "nodownload"); // A player's own download would bypass the service worker.
   let hasFailed = false;
   const onError = (error: unknown) => {
     if (!hasFailed) {

@@ -40,7 +40,9 @@ function renderHeading({ parents, name, entry, permanentLink }: Item): HTMLEleme
 async function renderItem(view: View, text: string): Promise<void> {
   const item = await (await client.request({ method: "open", text }, view.signal)).read("item");
   history.replaceState(null, "", `#${item.link}`);
-  input.value = "";
+  if (input.value === text) {
+    input.value = "";
+  }
   document.title = `${item.name} · Lumen`;
   view.container.append(...renderHeading(item));
   await (item.isDirectory ? renderDirectory(view, item) : renderFile(view, item));
