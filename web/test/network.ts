@@ -10,7 +10,8 @@ import { promisify } from "node:util";
 import { waitUntil } from "./wait.js";
 
 const NODE_COUNT = 20;
-const BOOTSTRAP_COUNT = 5;
+/** Six of them accept carriers, and a test stops at most four. */
+const BOOTSTRAP_COUNT = 10;
 /** The source of every socket that is not bound to a node's address. */
 export const READER_ADDRESS = "198.18.0.1";
 const PUBLIC_PREFIX = "198.18.1.";
@@ -105,8 +106,9 @@ export class Network {
     for (const node of nodes) {
       const log = openSync(`${node.dataDirectory}.log`, "a");
       const nodeFlags = ["--data-dir", node.dataDirectory, "--listen", node.address, "--no-port-mapping", "--cache-size=0", ...flags];
+      const advertisement = node.isBehindNAT ? [] : ["--advertise", node.address];
       const path = (node.isPrevious && previousBinary) || binary;
-      node.process = spawn(path, ["node", ...nodeFlags], { env: this.#environment, stdio: ["ignore", log, log] });
+      node.process = spawn(path, ["node", ...nodeFlags, ...advertisement], { env: this.#environment, stdio: ["ignore", log, log] });
     }
     for (const node of nodes) {
       await waitUntil(`the node at ${node.address} is ready`, async () => {
