@@ -24,6 +24,13 @@ describe("downloads", () => {
     return page;
   }
 
+  /** A browser reaches a node behind NAT only if one of its relays, the 5 closest public nodes, runs and accepts carriers. */
+  function isReachable(target: Node, stopped: Node[]): boolean {
+    const getDistance = (node: Node) => BigInt(`0x${node.id}`) ^ BigInt(`0x${target.id}`);
+    const candidates = network.nodes.filter((node) => !node.isBehindNAT).sort((a, b) => (getDistance(a) < getDistance(b) ? -1 : 1));
+    return !target.isBehindNAT || candidates.slice(0, 5).some((relay) => !relay.isPrevious && !stopped.includes(relay));
+  }
+
   /** Saves a file of which only holders that pass isAllowed are running. */
   async function saveFromHolders(isAllowed: (node: Node) => boolean): Promise<void> {
     const { content, upload, others } = await waitUntil("a file has such a holder", async () => {
@@ -31,7 +38,7 @@ describe("downloads", () => {
       const upload = await network.putFile(content);
       const holders = network.nodes.filter((node) => upload.chunks[0]?.receipts.some((receipt) => receipt.node_id === node.id));
       const others = holders.filter((node) => !isAllowed(node));
-      return others.length < holders.length ? { content, upload, others } : undefined;
+      return holders.some((node) => isAllowed(node) && isReachable(node, others)) ? { content, upload, others } : undefined;
     });
     const sendSignal = (signal: NodeJS.Signals) => others.map((node) => node.process?.kill(signal));
     sendSignal("SIGSTOP");
