@@ -1,17 +1,16 @@
 package lumen
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"log/slog"
-	"maps"
-	"math"
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/quota"
 	"github.com/lumen-archive/lumen/internal/search"
+	"github.com/lumen-archive/lumen/internal/survey"
 	"github.com/lumen-archive/lumen/internal/upload"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -141,27 +140,20 @@ func (c *Client) ListCatalogSince(ctx context.Context, filter CatalogFilter, pro
 	}
 }
 
-// PublisherUsage sums a publisher's entries. Content that several of them share counts for each.
-type PublisherUsage struct {
-	Publisher  string `json:"publisher"`
-	EntryCount int    `json:"entry_count"`
-	Size       int64  `json:"size"`
-}
+// PublisherUsage has the EntryCount and Size of a Publisher's entries, and the StoredBytes and Quota of its keys.
+// Content that several entries share counts for each in Size, and once in StoredBytes.
+type PublisherUsage = quota.PublisherUsage
 
-// SumCatalog returns the usage of each publisher, the largest first. With an error, it covers a part of the catalog.
-func (c *Client) SumCatalog(ctx context.Context, filter CatalogFilter) (_ []PublisherUsage, listErr error) {
-	usages := make(map[string]PublisherUsage)
-	for entry, err := range c.getCatalog().List(ctx, filter) {
-		listErr = err
-		if err == nil {
-			key := catalog.Fold(entry.Publisher)
-			size := usages[key].Size + min(entry.Size, math.MaxInt64-usages[key].Size)
-			usages[key] = PublisherUsage{Publisher: entry.Publisher, EntryCount: usages[key].EntryCount + 1, Size: size}
-		}
+// SumCatalog returns the usage of each publisher, the largest first. With an error, it covers a part of the catalog,
+// or lacks the stored bytes.
+func (c *Client) SumCatalog(ctx context.Context, filter CatalogFilter) ([]PublisherUsage, error) {
+	report := make(quota.Report)
+	if err := report.AddEntries(c.getCatalog().List(ctx, filter)); err != nil {
+		return report.ListRows(), err
 	}
-	return slices.SortedFunc(maps.Values(usages), func(a, b PublisherUsage) int {
-		return cmp.Or(cmp.Compare(b.Size, a.Size), cmp.Compare(a.Publisher, b.Publisher))
-	}), listErr
+	usage, err := c.backend.MeasureUsage(ctx, survey.UsageQuery{})
+	report.AddUsage(usage, filter)
+	return report.ListRows(), err
 }
 
 // AddToCatalog records content that is already saved, as [Client.Put] does for new content. With a

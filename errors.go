@@ -70,6 +70,8 @@ const (
 	CauseUnauthorized = upload.CauseUnauthorized
 	// CauseFull means that too few nodes have space.
 	CauseFull = upload.CauseFull
+	// CauseQuota means that the upload would exceed the [Grant] of the publisher's key.
+	CauseQuota = upload.CauseQuota
 )
 
 // IsRetryable reports whether the call that returned err may succeed later without anyone's action:

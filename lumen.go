@@ -77,5 +77,13 @@ func IssuePublisher(network *Network, root RootKey, name string) (*Publisher, er
 	return identity.IssuePublisher(network, root, name)
 }
 
+// Grant has the Name of a publisher's key, its Quota in bytes unless that is 0, and whether it IsModerator.
+type Grant = identity.Grant
+
+// IssueKey is like [IssuePublisher], with any grant.
+func IssueKey(network *Network, root RootKey, grant Grant) (*Publisher, error) {
+	return identity.IssueKey(network, root, grant)
+}
+
 // LoadPublisher reads a publisher key file.
 func LoadPublisher(path string) (*Publisher, error) { return identity.LoadPublisher(path) }

@@ -3,20 +3,15 @@ package lumen
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/audit"
-	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
 	"github.com/lumen-archive/lumen/internal/ingest"
-	"github.com/lumen-archive/lumen/internal/parity"
+	"github.com/lumen-archive/lumen/internal/quota"
 	"github.com/lumen-archive/lumen/internal/receipts"
 	"github.com/lumen-archive/lumen/internal/source"
 	"github.com/lumen-archive/lumen/internal/update"
@@ -176,7 +171,8 @@ func (c *Client) put(ctx context.Context, input uploadSource, options PutOptions
 	if err := upload.CheckPublisher(c.network, options.Publisher); err != nil {
 		return PutResult{}, err
 	}
-	result, err := c.saveWithReceipts(ctx, input, options, c.newFileOptions(ctx, input, options, uploaded))
+	saver, fileOptions := c.prepareUpload(ctx, input, options, uploaded)
+	result, err := c.saveWithReceipts(ctx, saver, input, options, fileOptions)
 	if err != nil {
 		return PutResult{}, err
 	}
@@ -184,11 +180,23 @@ func (c *Client) put(ctx context.Context, input uploadSource, options PutOptions
 	return result, nil
 }
 
-func (c *Client) newFileOptions(ctx context.Context, input uploadSource, options PutOptions, uploaded *ingest.UploadedParity) ingest.PutOptions {
-	return ingest.PutOptions{
+// prepareUpload returns a saver and options that keep one upload within the network's space and the publisher's quota.
+func (c *Client) prepareUpload(ctx context.Context, input uploadSource, options PutOptions, uploaded *ingest.UploadedParity) (ingest.Saver, ingest.PutOptions) {
+	saver, limits := ingest.Saver(c.backend), quota.Limits{Network: c.backend}
+	if options.Publisher.GetQuota() > 0 {
+		limits.Guard = quota.NewGuard(c.backend, options.Publisher)
+		saver = limits.Guard
+	}
+	readInput := func(counter ingest.Saver, onChunk func(SavedChunk)) error {
+		_, err := input(ctx, counter, ingest.PutOptions{
+			Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory, Selection: options.getSelection(), OmitParity: options.OmitParity, OnChunk: onChunk,
+		})
+		return err
+	}
+	return saver, ingest.PutOptions{
 		Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory, OmitParity: options.OmitParity, OnChunk: options.OnChunk,
 		OnRoot: options.onRoot, UploadedParity: uploaded,
-		OnScan: func(summary source.ScanSummary) error { return c.checkSpace(ctx, input, options, summary.Size) },
+		OnScan: func(summary source.ScanSummary) error { return limits.CheckUpload(ctx, summary.Size, readInput) },
 	}
 }
 
@@ -251,76 +259,33 @@ func (c *Client) putOnto(ctx context.Context, input uploadInput, options PutOpti
 // saveUpdate returns the results of addition and of the publication.
 func (c *Client) saveUpdate(ctx context.Context, started *update.Update, addition uploadSource, options PutOptions) (added PutResult, updated update.Result, err error) {
 	uploaded := new(ingest.UploadedParity)
-	fileOptions := c.newFileOptions(ctx, addition, options, uploaded)
+	saver, fileOptions := c.prepareUpload(ctx, addition, options, uploaded)
 	var journal *receipts.Journal
 	if options.ReceiptDirectory != "" {
 		journal = receipts.OpenJournal(options.ReceiptDirectory, c.network.ID)
 		defer journal.Close()
 		fileOptions.Journal = journal
 	}
-	if added, err = addition.save(ctx, c.backend, options, fileOptions); err != nil {
+	if added, err = addition.save(ctx, saver, options, fileOptions); err != nil {
 		return added, updated, err
 	}
-	if updated, err = started.Publish(ctx, c.backend, fileOptions, journal); err == nil {
+	if updated, err = started.Publish(ctx, saver, fileOptions, journal); err == nil {
 		uploaded.ExtendedRoot = updated.GetScope()
 		c.replaceParityForNewTakedowns(ctx, uploaded, options.Publisher, &added)
 	}
 	return added, updated, err
 }
 
-func (c *Client) saveWithReceipts(ctx context.Context, input uploadSource, options PutOptions, fileOptions ingest.PutOptions) (PutResult, error) {
+func (c *Client) saveWithReceipts(ctx context.Context, saver ingest.Saver, input uploadSource, options PutOptions, fileOptions ingest.PutOptions) (PutResult, error) {
 	if options.ReceiptDirectory == "" {
-		return input.save(ctx, c.backend, options, fileOptions)
+		return input.save(ctx, saver, options, fileOptions)
 	}
 	journal := receipts.OpenJournal(options.ReceiptDirectory, c.network.ID)
 	defer journal.Close()
 	fileOptions.Journal = journal
-	result, err := input.save(ctx, c.backend, options, fileOptions)
+	result, err := input.save(ctx, saver, options, fileOptions)
 	if err == nil {
 		result.ReceiptErr = journal.Commit(result.CID)
 	}
 	return result, err
-}
-
-// probeTimeout is how long a chunk may take to show that it is already stored.
-const probeTimeout = 5 * time.Second
-
-// checkSpace refuses an upload of size bytes that cannot fit, because the chunks that it would leave
-// behind are permanent. It returns ingest.ErrSkipParity if only the content fits.
-func (c *Client) checkSpace(ctx context.Context, input uploadSource, options PutOptions, size int64) error {
-	// Any other error leaves the question open.
-	isRefused := func(size int64) bool { return errors.Is(c.backend.CheckSpace(ctx, size), ErrRefused) }
-	if !isRefused(size + parity.EstimateSize(size)) {
-		return nil
-	}
-	// Repeated chunks, and those of an earlier attempt, need no space.
-	counter := &newChunkCounter{fetcher: c.backend}
-	var newContentBytes int64
-	_, err := input(ctx, counter, ingest.PutOptions{
-		Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory, Selection: options.getSelection(), OmitParity: options.OmitParity,
-		OnChunk: func(counted SavedChunk) { newContentBytes += int64(counted.Size) },
-	})
-	if err != nil || !isRefused(counter.newBytes.Load()) {
-		return err
-	}
-	if err := c.backend.CheckSpace(ctx, newContentBytes); errors.Is(err, ErrRefused) {
-		return fmt.Errorf("%w, and nothing was sent: %w", ErrRefused, err)
-	}
-	return ingest.ErrSkipParity
-}
-
-// newChunkCounter is an ingest.Saver that only measures the chunks that the network lacks.
-type newChunkCounter struct {
-	fetcher  files.Fetcher
-	newBytes atomic.Int64
-}
-
-// SaveChunk returns a Size of 0 for a chunk that is stored.
-func (n *newChunkCounter) SaveChunk(ctx context.Context, data []byte, _ *Publisher) (SavedChunk, error) {
-	request := download.Request{Key: chunk.Sum(data), Size: len(data), Length: min(len(data), 1), Timeout: probeTimeout}
-	if result := <-n.fetcher.StartFetch(ctx, request); result.Err == nil {
-		return SavedChunk{}, nil
-	}
-	n.newBytes.Add(int64(len(data)))
-	return SavedChunk{Size: len(data)}, nil
 }

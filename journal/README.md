@@ -74,6 +74,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [leave-before-merge](leave-before-merge.md): a voter with an old disk that left before it had merged.
 - [repair-inventory](repair-inventory.md): missing and false marks in `network repair`.
 - [repair-omits-first-release-records](repair-omits-first-release-records.md): old records that `network repair` left out.
+- [publisher-quotas](publisher-quotas.md): what a quota counts, and who enforces it.
 - [catalog](catalog.md): why the voters store the entries, and how they are imported and rebuilt.
 - [statements](statements.md): logs of signed statements on the voters, cursors, and reads that never go back.
 - [slow-listing](slow-listing.md): why a listing overloaded a slow downlink.

@@ -36,9 +36,16 @@ func (cmd *catalogUsageCommand) Run(ctx context.Context, c *console) error {
 		return listErr
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "%10s %9s  %s\n", "SIZE", "ENTRIES", "PUBLISHER")
+	fmt.Fprintf(&text, "%10s %9s %11s %10s  %s\n", "SIZE", "ENTRIES", "STORED", "QUOTA", "PUBLISHER")
 	for _, usage := range usages {
-		fmt.Fprintf(&text, "%10s %9d  %s\n", formatSize(usage.Size), usage.EntryCount, describeEntryName(lumen.CatalogEntry{Publisher: usage.Publisher}))
+		stored, quota := formatSize(usage.StoredBytes), "-"
+		if usage.IsEstimate {
+			stored = "~" + stored
+		}
+		if usage.Quota > 0 {
+			quota = formatSize(usage.Quota)
+		}
+		fmt.Fprintf(&text, "%10s %9d %11s %10s  %s\n", formatSize(usage.Size), usage.EntryCount, stored, quota, describeEntryName(lumen.CatalogEntry{Publisher: usage.Publisher}))
 	}
 	return cmp.Or(c.printResult(c.errorFields, "%s", &text), listErr)
 }

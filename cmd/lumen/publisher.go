@@ -37,6 +37,8 @@ type issueCommand struct {
 	Name      string `arg:"" help:"The publisher's name."`
 	Output    string `short:"o" required:"" type:"path" placeholder:"FILE" help:"Key file to create."`
 	Moderator bool   `help:"The key may also take content down, and undo takedowns."`
+	// Quota is no setting, because a node's has the same name.
+	Quota *byteSize `nosetting:"" placeholder:"SIZE" help:"Refuse the key's uploads once it has stored this much, parity included."`
 	rootFlags
 }
 
@@ -49,11 +51,13 @@ func (cmd *issueCommand) Run(c *console) error {
 	if err != nil {
 		return err
 	}
-	issueKey := lumen.IssuePublisher
-	if cmd.Moderator {
-		issueKey = lumen.IssueModerator
+	grant := lumen.Grant{Name: cmd.Name, IsModerator: cmd.Moderator}
+	if cmd.Quota != nil {
+		if grant.Quota = int64(*cmd.Quota); grant.Quota == 0 {
+			return newUsageError("--quota is 0, which would allow no upload; omit it for a key without a limit")
+		}
 	}
-	publisher, err := issueKey(network, root, cmd.Name)
+	publisher, err := lumen.IssueKey(network, root, grant)
 	if err != nil {
 		return err
 	}
@@ -61,7 +65,11 @@ func (cmd *issueCommand) Run(c *console) error {
 		return err
 	}
 	c.printNote("Wrote %s. Keep this public key, by which the publisher is revoked:", cmd.Output)
-	return c.printResult(map[string]string{"name": cmd.Name, "public_key": publisher.Public().String(), "output": cmd.Output}, "%s\n", publisher.Public())
+	result := map[string]any{"name": cmd.Name, "public_key": publisher.Public().String(), "output": cmd.Output}
+	if grant.Quota > 0 {
+		result["quota"] = grant.Quota
+	}
+	return c.printResult(result, "%s\n", publisher.Public())
 }
 
 type revokeCommand struct {

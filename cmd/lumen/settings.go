@@ -185,7 +185,9 @@ func findFlags(command *kong.Node, name string) []*kong.Flag {
 // isList differs from kong's IsSlice in that it accepts a named type.
 func isList(flag *kong.Flag) bool { return flag.Target.Kind() == reflect.Slice }
 
-func isConfigurable(flag *kong.Flag) bool { return flag.Name != "help" && flag.Name != "config" }
+func isConfigurable(flag *kong.Flag) bool {
+	return flag.Name != "help" && flag.Name != "config" && !flag.Tag.Has("nosetting")
+}
 
 func takesText(flag *kong.Flag) bool {
 	target := flag.Target.Type()

@@ -20,7 +20,11 @@ func TestCatalogCheckResumesAndNamesFilesAtRisk(t *testing.T) {
 		for index := range entryCount - 1 {
 			must(client.Put(t.Context(), strings.NewReader(fmt.Sprintf("%02d", index)), lumen.PutOptions{Publisher: a.Moderator}))
 		}
-		if usages := must(client.SumCatalog(t.Context(), lumen.CatalogFilter{})); !slices.Equal(usages, []lumen.PublisherUsage{{Publisher: "test", EntryCount: 1, Size: 2 << 20}, {Publisher: "moderator", EntryCount: 19, Size: 38}}) {
+		hasEntries := func(usage, expected lumen.PublisherUsage) bool {
+			expected.StoredBytes = max(usage.StoredBytes, expected.Size) // The entries' own chunks count too.
+			return usage == expected
+		}
+		if usages := must(client.SumCatalog(t.Context(), lumen.CatalogFilter{})); !slices.EqualFunc(usages, []lumen.PublisherUsage{{Publisher: "test", EntryCount: 1, Size: 2 << 20}, {Publisher: "moderator", EntryCount: 19, Size: 38}}, hasEntries) {
 			t.Errorf("usage is %v", usages)
 		}
 		for _, member := range a.Signers[chunk.Sum(a.Contents["a"])][1:] {

@@ -16,6 +16,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/ingest"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/survey"
 	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
@@ -34,6 +35,7 @@ type Backend interface {
 	SaveAuthorizedChunk(context.Context, []byte, identity.Authorization) (upload.Result, error)
 	RestoreChunk(context.Context, []byte, identity.Authorization) (upload.Result, error)
 	FindRecordedAuthorization(context.Context, chunk.Key) (identity.Authorization, error)
+	MeasureUsage(context.Context, survey.UsageQuery) (survey.Usage, error)
 	CheckSpace(ctx context.Context, size int64) error
 	CheckChunk(context.Context, chunk.Key) (repair.Health, error)
 	RepairChunk(context.Context, chunk.Key) (repair.Health, error)

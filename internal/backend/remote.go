@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/repair"
+	"github.com/lumen-archive/lumen/internal/survey"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
@@ -27,6 +28,7 @@ const (
 	methodRevocationSet = "revocation_set"
 
 	methodRecordedAuthorization = "recorded_authorization"
+	methodUsage                 = "usage"
 	methodRaiseReplicaCount     = "raise_replica_count"
 )
 
@@ -47,6 +49,9 @@ func NewHandlers(local *node.Node, network *identity.Network) map[string]control
 		}),
 		methodSpace: control.NewHandler(func(ctx context.Context, size int64, _ []byte) (any, error) {
 			return nil, local.CheckSpace(ctx, size)
+		}),
+		methodUsage: control.NewHandler(func(ctx context.Context, query survey.UsageQuery, _ []byte) (survey.Usage, error) {
+			return local.MeasureUsage(ctx, query)
 		}),
 		methodParity: control.NewHandler(func(ctx context.Context, query parity.Query, _ []byte) ([]parity.Ref, error) {
 			return local.FindParityLists(ctx, query)
@@ -140,6 +145,10 @@ func (b Remote) RestoreChunk(ctx context.Context, data []byte, authorization ide
 
 func (b Remote) FindRecordedAuthorization(ctx context.Context, key chunk.Key) (identity.Authorization, error) {
 	return Call[identity.Authorization](ctx, b.Client, methodRecordedAuthorization, key, nil)
+}
+
+func (b Remote) MeasureUsage(ctx context.Context, query survey.UsageQuery) (survey.Usage, error) {
+	return Call[survey.Usage](ctx, b.Client, methodUsage, query, nil)
 }
 
 func (b Remote) CheckSpace(ctx context.Context, size int64) error {

@@ -21,6 +21,7 @@ type keyFile struct {
 	PrivateKey  string `toml:"private_key"`
 	Certificate string `toml:"certificate"` // Publishers only.
 	Moderator   string `toml:"moderator"`   // Moderators only.
+	Quota       int64  `toml:"quota"`       // Never read: see formatQuotaLine.
 }
 
 // parseKeyFile returns the key pair in text, and its certificate if it has one.

@@ -15,14 +15,7 @@ type Moderation []byte
 
 // IssueModerator is IssuePublisher for a key that may also sign takedowns.
 func IssueModerator(network *Network, root KeyPair, name string) (*Publisher, error) {
-	moderator, err := IssuePublisher(network, root, name)
-	if err != nil {
-		return nil, err
-	}
-	public := moderator.Public()
-	signature := root.sign(moderatorPurpose, network.ID, public[:])
-	moderator.moderatorCertificate = signature[:]
-	return moderator, nil
+	return IssueKey(network, root, Grant{Name: name, IsModerator: true})
 }
 
 // Moderate signs key. The result is valid only if p is a moderator.

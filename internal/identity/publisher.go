@@ -39,7 +39,7 @@ func (a Authorization) IsSignedFor(network NetworkID, key chunk.Key) bool {
 	return err == nil && parsed.getKey().verify(authorizationPurpose, network, key[:], signature)
 }
 
-// certificate is the format byte, the publisher's public key and name, and the root key's
+// certificate is the format byte, the publisher's public key and subject, and the root key's
 // signature of those three. It has no expiry, because nothing may depend on synchronized clocks.
 type certificate []byte
 
@@ -47,12 +47,17 @@ func parseCertificate(data []byte) (certificate, error) {
 	if len(data) <= certificateOverhead || data[0] != certificateFormat {
 		return nil, fmt.Errorf("certificate of %d bytes is truncated or not in format %d", len(data), certificateFormat)
 	}
-	return data, checkPublisherName(certificate(data).getName())
+	return data, checkPublisherName(certificate(data).getSubject())
 }
 
 func (c certificate) getKey() PublicKey { return PublicKey(c[1:]) }
 
 func (c certificate) getName() string {
+	name, _ := parseSubject(c.getSubject())
+	return name
+}
+
+func (c certificate) getSubject() string {
 	return string(c[1+ed25519.PublicKeySize : len(c)-ed25519.SignatureSize])
 }
 
@@ -83,16 +88,27 @@ type Publisher struct {
 	moderatorCertificate []byte
 }
 
-// IssuePublisher generates a publisher key and certifies it with network's root key.
-func IssuePublisher(network *Network, root KeyPair, name string) (*Publisher, error) {
-	if err := errors.Join(network.checkRoot(root), checkPublisherName(name)); err != nil {
+// IssueKey generates a publisher key and certifies it with network's root key.
+func IssueKey(network *Network, root KeyPair, grant Grant) (*Publisher, error) {
+	subject, err := grant.formatSubject()
+	if err = errors.Join(network.checkRoot(root), err); err != nil {
 		return nil, err
 	}
 	key := GenerateKeyPair()
 	public := key.Public()
-	payload := slices.Concat([]byte{certificateFormat}, public[:], []byte(name))
+	payload := slices.Concat([]byte{certificateFormat}, public[:], []byte(subject))
 	signature := root.sign(certificatePurpose, network.ID, payload)
-	return &Publisher{key: key, certificate: append(payload, signature[:]...)}, nil
+	publisher := &Publisher{key: key, certificate: append(payload, signature[:]...)}
+	if grant.IsModerator {
+		signature = root.sign(moderatorPurpose, network.ID, public[:])
+		publisher.moderatorCertificate = signature[:]
+	}
+	return publisher, nil
+}
+
+// IssuePublisher is IssueKey for a key without a quota.
+func IssuePublisher(network *Network, root KeyPair, name string) (*Publisher, error) {
+	return IssueKey(network, root, Grant{Name: name})
 }
 
 // LoadPublisher reads a publisher key file.
@@ -126,7 +142,7 @@ func parsePublisher(text []byte) (*Publisher, error) {
 func (p *Publisher) Save(path string) error { return saveKeyFile(path, p.formatKeyFile()) }
 
 func (p *Publisher) formatKeyFile() []byte {
-	return fmt.Appendf(p.key.formatKeyFile(), "# Publisher: %s\ncertificate = \"%x\"\n%s", p.Name(), p.certificate, p.formatModeratorCertificate())
+	return fmt.Appendf(p.key.formatKeyFile(), "# Publisher: %s\ncertificate = \"%x\"\n%s%s", p.Name(), p.certificate, p.formatModeratorCertificate(), p.formatQuotaLine())
 }
 
 // Name returns the name in the certificate.

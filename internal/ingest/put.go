@@ -255,6 +255,9 @@ func (u *uploader) recordFailure(cid manifest.CID, err error) error {
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	if slices.ContainsFunc(u.refusals, func(other error) bool { return other.Error() == err.Error() }) {
+		return nil
+	}
 	// errors.As finds the first refusal, so one that a retry cannot cure goes there.
 	index := len(u.refusals)
 	if refused, hasCause := errors.AsType[*upload.RefusedError](err); hasCause && refused.Cause != upload.CauseUnavailable {

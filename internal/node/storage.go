@@ -33,7 +33,7 @@ func (n *Node) createStorageServices() {
 	n.revocationGate = rpc.NewGate(maxRevocationBytes, identity.MaxUnpagedSetSize)
 	if n.store != nil {
 		rpc.Handle(n.endpoint, n.handleMergeRevocations)
-		rpc.Handle(n.endpoint, n.handleDescribeNode)
+		n.serveSurveys()
 		n.addWorker(n.rewriteDamagedReplicas)
 		n.startSpaceAnnouncer()
 		n.addProblemSource(n.listStorageProblems)

@@ -23,12 +23,35 @@ func (n *Node) SurveyNetwork(ctx context.Context) (survey.Report, error) {
 	defer cancel()
 	s := survey.Survey{
 		Endpoint: n.endpoint, Finder: n.finder, CheckChunk: n.CheckChunk, FetchAuthorization: n.fetchAuthorization,
-		Random: rand.New(rand.NewPCG(n.config.Seed, uint64(n.config.Now().UnixNano()))),
+		Random: n.newSampleRandom(),
 	}
 	return s.Run(ctx)
 }
 
-func (n *Node) handleDescribeNode(request *rpc.Request, message *wire.DescribeNode) {
+// MeasureUsage returns the bytes that publishers have stored.
+func (n *Node) MeasureUsage(ctx context.Context, query survey.UsageQuery) (survey.Usage, error) {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	meter := survey.UsageMeter{Endpoint: n.endpoint, Finder: n.finder, FindAuthorization: n.FindRecordedAuthorization, Random: n.newSampleRandom()}
+	return meter.MeasureUsage(ctx, query)
+}
+
+func (n *Node) newSampleRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(n.config.Seed, uint64(n.config.Now().UnixNano())))
+}
+
+func (n *Node) serveSurveys() {
+	usage := survey.NewUsageServer(n.providers, n.records.GetCopiedRegion)
+	rpc.Handle(n.endpoint, func(request *rpc.Request, message *wire.DescribeNode) {
+		if message.UsageRequest != nil {
+			usage.AnswerRequest(request, message.UsageRequest)
+		} else {
+			n.describeNode(request, message)
+		}
+	})
+}
+
+func (n *Node) describeNode(request *rpc.Request, message *wire.DescribeNode) {
 	answer := &wire.DescribeNode{
 		Release: n.config.Release, UsedBytes: uint64(n.store.GetUsage().UsedBytes), FreeBytes: uint64(max(n.store.GetFreeBytes(wire.PriorityOptional), 0)),
 	}

@@ -24,6 +24,8 @@ type IndexEntry struct {
 	// Holders have a receipt that they have not withdrawn. The slice is reused for the next entry.
 	Holders         []HolderTag
 	WithdrawalCount int
+	// Size is what most holders have signed for.
+	Size int
 	// Publisher is the zero key if the table has no authorization of Key.
 	Publisher identity.PublicKey
 	frameSize int

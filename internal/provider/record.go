@@ -104,6 +104,21 @@ func (g Group) ListHolders() (holders []HolderTag) {
 	return holders
 }
 
+// getMedianSize returns the size of the chunk unless half of its receipts are false, or 0 if there is none.
+func (g Group) getMedianSize() uint32 {
+	sizes := make([]uint32, 0, MaxRecordsPerKey)
+	for _, record := range g.Records {
+		if !record.IsWithdrawal {
+			sizes = append(sizes, min(record.Size, chunk.MaxSize))
+		}
+	}
+	if len(sizes) == 0 {
+		return 0
+	}
+	slices.Sort(sizes)
+	return sizes[(len(sizes)-1)/2]
+}
+
 // mergeRecord may leave g with more than MaxRecordsPerKey records.
 func (g *Group) mergeRecord(record Record) (isChanged bool) {
 	if !g.IsChangedBy(record) {

@@ -13,10 +13,11 @@ import (
 // maxFileSize keeps the number of records in a file, and so every index within a shard, below 2^16.
 const maxFileSize = 6 << 20
 
-// entry is the 44 bytes that the table keeps in memory for a key, besides 2 for each holder.
+// entry is the 48 bytes that the table keeps in memory for a key, besides 2 for each holder.
 type entry struct {
 	key       chunk.Key
 	offset    uint32
+	size      uint32
 	frameSize uint16
 	// publisher indexes shard.publicKeys, and firstHolder shard.holders.
 	publisher, firstHolder       uint16
@@ -54,7 +55,7 @@ func (s *shard) listHolderIndexes(e *entry) []uint16 {
 // describeEntry fills in summary, and reuses its Holders.
 func (s *shard) describeEntry(e *entry, summary *IndexEntry) {
 	*summary = IndexEntry{
-		Key: e.key, Holders: summary.Holders[:0], WithdrawalCount: int(e.withdrawalCount),
+		Key: e.key, Holders: summary.Holders[:0], WithdrawalCount: int(e.withdrawalCount), Size: int(e.size),
 		Publisher: s.publicKeys[e.publisher], frameSize: int(e.frameSize),
 	}
 	for _, index := range s.listHolderIndexes(e) {
@@ -89,7 +90,7 @@ func (b *shardBuilder) internKey(key identity.PublicKey) uint16 {
 
 func (b *shardBuilder) addFrame(group storedGroup) {
 	e := entry{
-		key: group.Key, offset: uint32(b.fileSize), frameSize: uint16(group.getFrameSize()),
+		key: group.Key, offset: uint32(b.fileSize), size: group.getMedianSize(), frameSize: uint16(group.getFrameSize()),
 		publisher: b.internKey(group.Authorization.GetPublisher()), firstHolder: uint16(len(b.holders)),
 	}
 	for _, record := range group.Records {

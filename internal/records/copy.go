@@ -33,7 +33,8 @@ const (
 	voterProbeTimeout = 5 * time.Second
 )
 
-func (s *Service) getCopied() keyspace.Set {
+// GetCopiedRegion returns the keys for which this node is among the closest, and has copied what its table had room for.
+func (s *Service) GetCopiedRegion() keyspace.Set {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.copied
@@ -101,7 +102,7 @@ func (c *copier) updateRegion(ctx context.Context, now time.Time) {
 		c.setCopied(region)
 		c.isCaughtUp.Store(true)
 	}
-	c.setCopied(c.getCopied().Intersect(region))
+	c.setCopied(c.GetCopiedRegion().Intersect(region))
 	missing := region.Subtract(c.fresh)
 	c.settling = c.settling.Intersect(missing)
 	if len(c.settling) == 0 {
@@ -111,7 +112,7 @@ func (c *copier) updateRegion(ctx context.Context, now time.Time) {
 	isDue := !c.isCaughtUp.Load() || now.Sub(c.settlingSince) >= settlingTime
 	if isDue && len(c.settling) > 0 && c.copyRegion(ctx, &trafficMeter{endpoint: c.Endpoint}, c.settling, neighbors) {
 		c.fresh = c.fresh.Union(c.settling)
-		c.setCopied(c.getCopied().Union(c.settling))
+		c.setCopied(c.GetCopiedRegion().Union(c.settling))
 		c.isCaughtUp.Store(true)
 	}
 }
@@ -271,7 +272,7 @@ func (s *Service) fetchStatuses(ctx context.Context, meter *trafficMeter, contac
 // compareWithNeighbor finds the writes that did not reach this node.
 func (s *Service) compareWithNeighbor(ctx context.Context, meter *trafficMeter) {
 	defer s.logTask("comparison", meter, time.Now(), s.Table.CountRecords())
-	region := s.getCopied()
+	region := s.GetCopiedRegion()
 	sources := s.listSources(region, s.listNeighbors(), routing.NeighborhoodSize)
 	fullCount := 0
 	for index := range min(len(sources), sourceCount) {

@@ -34,7 +34,7 @@ func (s *Service) handleNeighbor(request *rpc.Request, message *wire.Neighbor) {
 	isEmpty := s.Table.IsLoaded() && s.Table.CountRecords() == 0
 	table := s.Table.GetStatus()
 	status := &wire.NeighborStatus{
-		Active: s.getCopied(), Leaving: s.isLeaving.Load(), Empty: isEmpty, Full: table.IsFull, Format: wire.RecordFormat,
+		Active: s.GetCopiedRegion(), Leaving: s.isLeaving.Load(), Empty: isEmpty, Full: table.IsFull, Format: wire.RecordFormat,
 		GapSpan: s.getGapSpan(), ReportsGaps: true,
 	}
 	if message.ListAbsent {

@@ -25,6 +25,8 @@ const (
 	CauseUnauthorized Cause = "unauthorized"
 	// CauseFull means that too few nodes have room.
 	CauseFull Cause = "full"
+	// CauseQuota means that the upload would exceed the quota of the publisher's certificate.
+	CauseQuota Cause = "quota"
 )
 
 // RefusedError says why a chunk is not saved.
