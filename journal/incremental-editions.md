@@ -66,6 +66,7 @@ On the same machine, three times each:
 | 1 million files of 100 bytes, in one directory | 0.52 to 0.64 s | 0.24 to 0.30 s |
 
 Removing that directory took 0.14 s, since pages that are removed whole are not loaded. A base that a5fea08 had written kept its margin, and a5fea08 downloaded and checked an updated tree.
+It downloaded the tree of 1,000 updates too, in 11.4 s.
 
 ## Limits
 
