@@ -64,6 +64,7 @@ func (cmd *issueCommand) Run(c *console) error {
 	if err := publisher.Save(cmd.Output); err != nil {
 		return err
 	}
+	recordIssuedName(c, publisher, cmd.RootKey, cmd.Output)
 	c.printNote("Wrote %s. Keep this public key, by which the publisher is revoked:", cmd.Output)
 	result := map[string]any{"name": cmd.Name, "public_key": publisher.Public().String(), "output": cmd.Output}
 	if grant.Quota > 0 {
