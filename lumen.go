@@ -9,9 +9,12 @@
 package lumen
 
 import (
+	"context"
+
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/networkfile"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/upload"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -60,8 +63,26 @@ type Publisher = identity.Publisher
 // network store chunks from anyone.
 func CreateNetwork(isOpen bool) (*Network, RootKey) { return identity.CreateNetwork(isOpen) }
 
-// LoadNetwork reads a network file.
-func LoadNetwork(path string) (*Network, error) { return identity.LoadNetwork(path) }
+// LoadNetwork reads a network file. If path is an HTTP or HTTPS URL, it is [FetchNetwork] without a copy.
+func LoadNetwork(path string) (*Network, error) {
+	if networkfile.IsURL(path) {
+		return FetchNetwork(context.Background(), path, FetchNetworkOptions{})
+	}
+	return identity.LoadNetwork(path)
+}
+
+// FetchNetworkOptions has the CopyDirectory in which [FetchNetwork] keeps a copy, and OnWarning, which receives why
+// that was used or not saved. Both are optional.
+type FetchNetworkOptions = networkfile.Options
+
+// ErrOtherNetwork means that a URL no longer serves the network of its copy.
+var ErrOtherNetwork = networkfile.ErrOtherNetwork
+
+// FetchNetwork downloads a network file, such as a gateway's /network.toml, within 30 s. If there is a copy, it returns
+// that after an error or 3 s, and refuses another network with [ErrOtherNetwork].
+func FetchNetwork(ctx context.Context, url string, options FetchNetworkOptions) (*Network, error) {
+	return networkfile.Fetch(ctx, url, options)
+}
 
 // ParseNetwork parses the contents of a network file, such as one embedded in a program.
 func ParseNetwork(text []byte) (*Network, error) { return identity.ParseNetwork(text) }

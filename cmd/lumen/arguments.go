@@ -13,6 +13,7 @@ import (
 
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/localfs"
+	"github.com/lumen-archive/lumen/internal/networkfile"
 )
 
 // contentPath is an argument of the form CID[/PATH] or PUBLISHER/NAME[/PATH].
@@ -38,7 +39,7 @@ func (p *contentPath) Decode(context *kong.DecodeContext) error {
 // decodePath replaces kong's mapper of paths, so that file names need not be UTF-8.
 func decodePath(context *kong.DecodeContext, target reflect.Value) error {
 	path, err := popText(context, "path")
-	if path != "" && path != "-" {
+	if isExpandable(context.Value.Name, path) {
 		// expandPath removes the trailing separator that forbids an output to be a file.
 		requiresDirectory := context.Value.Name == "output" && localfs.IsDirectoryPath(path)
 		if path = expandPath(path); requiresDirectory && !localfs.IsDirectoryPath(path) {
@@ -49,6 +50,11 @@ func decodePath(context *kong.DecodeContext, target reflect.Value) error {
 	}
 	target.SetString(path)
 	return err
+}
+
+// isExpandable reports whether the value of the path flag flagName names a file.
+func isExpandable(flagName, value string) bool {
+	return value != "" && value != "-" && (flagName != "network" || !networkfile.IsURL(value))
 }
 
 // expandPath returns the absolute path of the entry that the operating system would open for path.

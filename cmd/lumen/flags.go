@@ -29,10 +29,15 @@ const (
 )
 
 type networkFlag struct {
-	NetworkPath string `name:"network" type:"path" default:"${default_network}" placeholder:"FILE" help:"Network file (default: ${default})."`
+	NetworkPath string `name:"network" type:"path" default:"${default_network}" placeholder:"FILE|URL" help:"Network file, or the URL at which a gateway serves it (default: ${default})."`
+	// fetched is the result of fetchNetworkURL.
+	fetched *lumen.Network
 }
 
 func (f networkFlag) loadNetwork() (*lumen.Network, error) {
+	if f.fetched != nil {
+		return f.fetched, nil
+	}
 	network, err := lumen.LoadNetwork(f.NetworkPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w (name the archive's network file with --network)", err)

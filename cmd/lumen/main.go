@@ -84,19 +84,26 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		return c.reportError(describeParseError(err))
 	}
 	reportError := c.reportError
-	if slices.Contains([]string{"node", "gateway"}, command.Command()) {
+	if isService(command) {
 		reportError = func(err error) int { return c.reportServiceError(ctx, err) }
 		signal.Ignore(syscall.SIGPIPE) // A service outlives the reader of its log.
 		defer c.useServiceLog()(ctx)
 	}
 	command.BindTo(ctx, (*context.Context)(nil))
-	if err = command.Run(c, settings); err == nil {
+	if err = fetchNetworkURL(ctx, c, command); err == nil {
+		err = command.Run(c, settings)
+	}
+	if err == nil {
 		return 0
 	}
 	if ctx.Err() != nil {
 		err = errInterrupted
 	}
 	return reportError(err)
+}
+
+func isService(command *kong.Context) bool {
+	return slices.Contains([]string{"node", "gateway"}, command.Command())
 }
 
 func describeParseError(err error) error {

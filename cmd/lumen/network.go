@@ -153,6 +153,9 @@ func (cmd *removePeerCommand) Run(c *console) error {
 
 // editNetwork loads, changes and saves the network file under its lock.
 func (f networkFlag) editNetwork(edit func(*lumen.Network) error) (*lumen.Network, error) {
+	if f.fetched != nil {
+		return nil, errNetworkURLIsReadOnly
+	}
 	network, err := f.loadNetwork() // A wrong path gets its usual error, not the lock's.
 	if err != nil {
 		return nil, err

@@ -220,7 +220,7 @@ func (s *settings) setValue(flag *kong.Flag, value, quoted any) error {
 		text = kong.JoinEscaped(elements, flag.Tag.Sep)
 	}
 	text = normalizeValue(flag, text)
-	if flag.Tag.Type == "path" && text != "" && text != "-" && !filepath.IsAbs(text) && !strings.HasPrefix(text, "~/") {
+	if flag.Tag.Type == "path" && isExpandable(flag.Name, text) && !filepath.IsAbs(text) && !strings.HasPrefix(text, "~/") {
 		text = filepath.Join(filepath.Dir(s.path), text)
 	}
 	s.values[flag] = text

@@ -28,7 +28,7 @@ func TestNetworkFileRevokesUpToTheLimit(t *testing.T) {
 	}
 	text := network.Format()
 	parsed, err := ParseNetwork(text)
-	if err != nil || len(text) > maxFileSize {
+	if err != nil || len(text) > MaxFileSize {
 		t.Fatalf("a file of %d bytes: %v", len(text), err)
 	}
 	if count := NewAuthorizer(parsed).GetRevocationSet().Len(); count != MaxRevocationCount {

@@ -18,8 +18,8 @@ import (
 const (
 	// fileFormat is the version of the network file and of key files.
 	fileFormat = 1
-	// maxFileSize stops a mistyped path from loading a large file into memory. MaxRevocationCount keys take 4 MB.
-	maxFileSize = 5 << 20
+	// MaxFileSize stops a mistyped path from loading a large file into memory. MaxRevocationCount keys take 4 MB.
+	MaxFileSize = 5 << 20
 )
 
 // loadFile reads and parses the file at path. Errors name the file as description.
@@ -29,12 +29,12 @@ func loadFile[T any](description, path string, parse func([]byte) (T, error)) (v
 		return value, fmt.Errorf("%s: %w", description, err)
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
+	text, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
 	if err != nil {
 		return value, fmt.Errorf("%s: %w", description, err)
 	}
-	if len(text) > maxFileSize {
-		return value, fmt.Errorf("%s %s: larger than %d bytes", description, path, maxFileSize)
+	if len(text) > MaxFileSize {
+		return value, fmt.Errorf("%s %s: larger than %d bytes", description, path, MaxFileSize)
 	}
 	if value, err = parse(text); err != nil {
 		return value, fmt.Errorf("%s %s: %w", description, path, err)
