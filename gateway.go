@@ -54,7 +54,7 @@ func (c *DiskCache) Close() error { return c.cache.Close() }
 // It is valid until the client closes.
 func (c *Client) NewGateway(options GatewayOptions) http.Handler {
 	config := gateway.Config{
-		Resolver: c.resolver, Catalog: c.getCatalog(), Domain: options.Domain, Title: options.Title,
+		Resolver: c.resolver, Catalog: c.getCatalog(), Domain: options.Domain, Title: options.Title, NetworkFile: c.network.Format(),
 		MaxRequests: options.MaxRequests, MaxClientRequests: options.MaxClientRequests, Logger: options.Logger,
 	}
 	if bundle, err := webfiles.OpenBundle(); err == nil {

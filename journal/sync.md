@@ -32,3 +32,17 @@ The first version also called `syncfs` before each save of the index, and a test
 Deletion is last, and is omitted if a page or a file was unavailable: the unavailable file can be a local one that was renamed. A file that becomes a directory is a deletion too, so it waits
 for the same condition, and its subtree is then written in a second pass. A takedown deletes nothing, because it can be undone, and one moderator's key could otherwise empty every mirror.
 A seeded comparison with a model found that a local directory was never searched for selected files if the edition had an unselected file at its path.
+
+## Measurements
+
+8 nodes on loopback, the client on 10 cores of a busy AMD EPYC, one run each. The small collection has 1,000 files of 100 kB on ext4, and the large one a million of 200 bytes on tmpfs.
+
+| Seconds | First sync | No change | Ten changed files |
+|---|---|---|---|
+| Small, `lumen sync` | 0.42 | 0.08 | 0.17 |
+| Small, `Client.Sync` | 0.30 | 0.04 | 0.07 |
+| Large, `lumen sync` | 11.2 and 11.7 | 3.9 and 7.0 | 7.8 |
+| Large, `Client.Sync` | 11.8 | 6.3 | 6.9 |
+
+With one staging directory and one renaming goroutine, the first large sync took 30.0 s, much of it spinning on that directory's lock. 64 shards and 4 goroutines gave 11.7 s; `get`, which renames nothing, takes 4.8 s.
+A large sync without changes lists the whole tree and calls `lstat` on each file. `get --overwrite` of the unchanged small collection writes 0.4 MB instead of 103 MB.

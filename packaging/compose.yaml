@@ -2,6 +2,8 @@
 #
 #   docker load --input lumen-VERSION-linux-amd64.oci.tar
 #   LUMEN_NETWORK=https://archive.example/network.toml docker compose up --detach
+name: lumen
+
 x-lumen: &lumen
   image: localhost/lumen:latest
   restart: unless-stopped

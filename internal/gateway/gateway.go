@@ -39,6 +39,8 @@ type Config struct {
 	Title string
 	// WebClient, if set, serves the files of the browser client, which appear below /web/.
 	WebClient http.Handler
+	// NetworkFile, if set, is served at /network.toml.
+	NetworkFile []byte
 	// IsDenied, if set, refuses a path of a CID or of a name, even if Resolver does not know its bytes to be blocked.
 	IsDenied func(catalog.Reference) bool
 	// Domain serves each tree at CID.lumen.Domain, as is always done for localhost.
@@ -94,6 +96,9 @@ func New(config Config) http.Handler {
 	if g.hasWebClient {
 		// No archived script runs on this origin, and the scope of the client's service worker is its own directory.
 		paths.Handle("GET /web/", http.StripPrefix("/web", config.WebClient))
+	}
+	if config.NetworkFile != nil {
+		paths.Handle("GET /network.toml", newNetworkFileHandler(config.NetworkFile))
 	}
 	for _, view := range []view{pathView, mirrorView} {
 		paths.Handle("GET /"+string(view)+"/{cid}", g.handleContent(view))
