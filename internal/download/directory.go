@@ -21,6 +21,9 @@ type directory interface {
 	AddNewPeers(search *lookup.Search) []wire.Contact
 	IsRecentlyUnresponsive(contact wire.Contact, now time.Time) bool
 	ChoosePathCache(target identity.NodeID, random *rand.Rand) (_ wire.Contact, isFound bool)
+	// EstimateSetupTime and UsesStreams are those of rpc.Endpoint.
+	EstimateSetupTime(contact wire.Contact) time.Duration
+	UsesStreams() bool
 	estimateRoundTrip(id identity.NodeID) time.Duration
 	// sortReferrers orders the candidates of a search that is not exact yet, best first.
 	sortReferrers(window []wire.Contact, isPartOfFile bool)

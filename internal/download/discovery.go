@@ -182,7 +182,7 @@ func (l *locator) mayProbe(now time.Time, s *source) bool {
 // estimateProbeCost ranks listed providers. The random term spreads readers across them.
 func (l *locator) estimateProbeCost(now time.Time, s *source) time.Duration {
 	typical := l.network.host.roundTrip
-	cost := s.path.roundTrip + l.network.drawDuration(typical)
+	cost := s.path.roundTrip + l.network.drawDuration(typical) + l.network.directory.EstimateSetupTime(s.contact)
 	if now.Sub(s.path.lastSeenAt) > sessionTTL {
 		cost += s.path.roundTrip + l.network.host.dialDelay
 	}
@@ -270,6 +270,7 @@ func (l *locator) sendProbe(now time.Time, s *source) {
 	}
 	// Each round of unanswered probes makes overload or a long path more likely than dead nodes.
 	hedgeDelay := lookup.GetHedgeDelay(s.path.roundTrip)*time.Duration(min(1+max(l.unansweredCount, 0)/2, 12)) + l.network.host.dialDelay
+	hedgeDelay += l.network.directory.EstimateSetupTime(s.contact)
 	if l.isThrottled() {
 		hedgeDelay += 2 * overloadDelay
 	}

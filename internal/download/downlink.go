@@ -68,8 +68,11 @@ func (a arrivals) computeRate(start arrivals, extraTime time.Duration) float64 {
 type downlink struct {
 	// capacity is in payload bytes per second.
 	capacity float64
-	rampUp   rampUp
-	overflow overflowMeter
+	// isStream selects the estimate of stream_link.go, whose mean rate is streamRate.
+	isStream   bool
+	streamRate float64
+	rampUp     rampUp
+	overflow   overflowMeter
 	// priorCapacity is the capacity before the first of the overflow's samples.
 	priorCapacity float64
 	flightLimit
@@ -208,6 +211,9 @@ func (d *downlink) getExpectedCapacity() float64 {
 	if firstWindow := min(firstWindowShare*d.getTotalDemand(), maxFirstWindow); d.receivedBytes < firstWindow {
 		firstRate = firstWindow / (d.roundTrip + sourceQueueDelay).Seconds()
 	}
+	if d.isStream {
+		return max(d.capacity, firstRate)
+	}
 	return max(d.capacity, d.rampUp.predictCapacity(firstRate, d.sustainedRate > 0))
 }
 
@@ -235,6 +241,9 @@ func (d *downlink) admitRequest(now time.Time) bool {
 		return false
 	}
 	rate := capacity * (1 + min(pacingQueueDelay.Seconds()/d.getLatency(), maxPacingGain-1)*min(d.getBurstTolerance(), 1))
+	if d.isStream {
+		rate = maxPacingGain * capacity
+	}
 	burst := d.getRate() * pacingBurst.Seconds()
 	if d.lossLimiter.isActive() {
 		rate = min(rate, safeRateShare*d.lossLimiter.linkRate)
@@ -280,6 +289,9 @@ func (d *downlink) isOvercommitted() bool {
 // addQueueSample takes the queueing delay that one packet from origin met. The downlink's queue is
 // common to all paths, so it is at most the latest delay of another one.
 func (d *downlink) addQueueSample(origin *path, delay time.Duration) {
+	if d.isStream {
+		return
+	}
 	if origin != d.lastSample.origin {
 		d.otherSample = d.lastSample
 	}

@@ -12,6 +12,10 @@ import (
 // observeArrivals takes the counters after some packets have been read.
 func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 	d.updateSustainedRate(current)
+	if d.isStream {
+		d.observeStreamArrivals(now, current)
+		return
+	}
 	d.capacity = max(d.capacity, d.burst.measureRate(current, d.capacity, d.jitter))
 	if d.congestedCount == 0 {
 		d.rampUp.observeArrivals(current)

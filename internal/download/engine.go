@@ -140,6 +140,7 @@ func (e *engine) listFetches() (fetches []*fetch) {
 // tick applies the passage of time to the fetches whose turn it is.
 func (e *engine) tick(now time.Time, host hostState) {
 	e.host = host
+	e.downlink.selectPath(e.directory.UsesStreams())
 	e.downlink.observeArrivals(now, host.arrivals)
 	e.downlink.observeCap(now, host.rateLimit, host.capDebt)
 	if host.isCPUBound() {

@@ -98,7 +98,11 @@ func (x *exchange) setProgress(expectedBytes, receivedBytes int) {
 
 	x.expectedBytes = expectedBytes
 	x.receivedBytes = receivedBytes
-	x.charge = float64(x.getOutstandingBytes()) / max(path.getLatency(), x.dueAt.Sub(x.sentAt)/2, x.overdueAge).Seconds()
+	expectedTime := x.dueAt.Sub(x.sentAt)
+	if !path.isStream {
+		expectedTime /= 2 // The source may be faster than its estimate, and only TCP would keep it from overflowing the link.
+	}
+	x.charge = float64(x.getOutstandingBytes()) / max(path.getLatency(), expectedTime, x.overdueAge).Seconds()
 	x.chargedBytes = int(x.charge * path.getLatency().Seconds())
 
 	path.outstandingBytes += x.getOutstandingBytes()

@@ -147,6 +147,8 @@ func (m *model) listCopyTargets(chunk.Key) []wire.Contact {
 func (*model) RestartSearch(search *lookup.Search)                 { search.Restart() }
 func (*model) AddNewPeers(*lookup.Search) []wire.Contact           { return nil }
 func (*model) IsRecentlyUnresponsive(wire.Contact, time.Time) bool { return false }
+func (*model) EstimateSetupTime(wire.Contact) time.Duration        { return 0 }
+func (*model) UsesStreams() bool                                   { return false }
 func (*model) estimateRoundTrip(identity.NodeID) time.Duration     { return testRoundTrip }
 func (*model) sortReferrers([]wire.Contact, bool)                  {}
 func (*model) coversKey(chunk.Key) bool                            { return false }

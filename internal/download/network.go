@@ -49,9 +49,10 @@ func (n *network) isThrottled(size int) bool { return n.arePeersOverloaded && si
 func (n *network) ensurePath(contact wire.Contact) *path {
 	p, isKnown := n.paths.Get(getRoute(contact))
 	if isKnown {
+		p.isStream = n.directory.UsesStreams()
 		return p
 	}
-	p = &path{roundTrip: n.directory.estimateRoundTrip(contact.ID)}
+	p = &path{roundTrip: n.directory.estimateRoundTrip(contact.ID), isStream: n.directory.UsesStreams()}
 	if contact.Via != nil {
 		// The first request also waits for the handshake with the relay.
 		p.roundTrip += 2 * n.directory.estimateRoundTrip(contact.Via.ID)

@@ -45,6 +45,8 @@ func getRoute(contact wire.Contact) route {
 type path struct {
 	// roundTrip is the least RTT, or an estimate until the first answer.
 	roundTrip time.Duration
+	// isStream is set if the first hop is TCP, where a lost packet delays all later ones by a round trip.
+	isStream bool
 	// rate is what the path is expected to deliver to this node, as measured at sampledAt.
 	rate      float64
 	sampledAt time.Time
@@ -83,7 +85,11 @@ type path struct {
 // getLatency returns how long a request takes while the window is full. A path so short that its
 // jitter is small needs less than sourceQueueDelay.
 func (p *path) getLatency() time.Duration {
-	return p.roundTrip + min(sourceQueueDelay, 10*time.Millisecond+4*p.roundTrip)
+	latency := p.roundTrip + min(sourceQueueDelay, 10*time.Millisecond+4*p.roundTrip)
+	if p.isStream {
+		return latency + p.roundTrip
+	}
+	return latency
 }
 
 // getWindow returns how many bytes may be outstanding.

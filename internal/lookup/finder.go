@@ -121,6 +121,14 @@ func (f *Finder) IsRecentlyUnresponsive(contact wire.Contact, now time.Time) boo
 	return isRecent && known.UnresponsiveAt.After(f.endpoint.Table.GetOutageEnd())
 }
 
+// EstimateSetupTime is that of the finder's endpoint.
+func (f *Finder) EstimateSetupTime(contact wire.Contact) time.Duration {
+	return f.endpoint.EstimateSetupTime(contact)
+}
+
+// UsesStreams is that of the finder's endpoint.
+func (f *Finder) UsesStreams() bool { return f.endpoint.UsesStreams() }
+
 // Neighborhood is the result of a lookup.
 type Neighborhood struct {
 	// Closest are the closest nodes that answered, closest first.

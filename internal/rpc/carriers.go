@@ -17,6 +17,12 @@ import (
 // UsesCarriers reports whether the node sends on carriers that it dials, instead of UDP.
 func (e *Endpoint) UsesCarriers() bool { return e.Transport.GetActivePool() != nil }
 
+// UsesStreams reports whether those carriers deliver in order, and repeat lost packets themselves.
+func (e *Endpoint) UsesStreams() bool {
+	pool := e.Transport.GetActivePool()
+	return pool != nil && pool.GetKind() == carrierpool.WebSocket
+}
+
 // GetCarrierTarget returns what a dial to contact asks of a carrier pool.
 func (e *Endpoint) GetCarrierTarget(contact wire.Contact) carrierpool.Target {
 	carriers := contact.Carriers
