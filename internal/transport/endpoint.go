@@ -79,6 +79,7 @@ type Endpoint struct {
 	granter        granter
 	scheduler      scheduler
 	uplink         uplink
+	stream         streamPacing
 	pathMTU        confirmedMTU
 	parser         frameParser
 	output         *output

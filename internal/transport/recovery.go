@@ -157,12 +157,14 @@ func (s *session) receiveAck(ack *ackFrame, receivedAt instant) error {
 		r.outageEnd = largest
 	}
 	s.detectLosses()
+	unacknowledgedBytes := r.bytesInFlight
 	for p := acked.first; p != nil; p = p.next {
 		r.bytesInFlight -= p.getByteCount()
 		s.mtu.handleAck(p, &e.pathMTU, e.now)
 		s.recordDelivery(p, true)
 		p.acknowledgeFrames()
 	}
+	s.paceByStream(unacknowledgedBytes - r.bytesInFlight)
 	acked.releasePackets()
 	s.schedule()
 	return nil

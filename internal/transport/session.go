@@ -65,6 +65,7 @@ type session struct {
 	gaps           gapMeter
 	recovery       recovery
 	congestion     congestion
+	stream         streamPacing
 	mtu            mtuState
 
 	calls          map[int]*Exchange
