@@ -1,7 +1,7 @@
 // Package fallback decides whether a node sends on UDP or on carriers (docs/carriers.md).
 //
 // UDP counts as blocked only on positive evidence: a peer accepts a carrier, so it and the link are up,
-// and yet nobody answers the probes that follow. A dead peer and an outage accept no carrier, and loss spares some probe.
+// and yet nobody answers the probes that accompany the dial. A dead peer and an outage accept no carrier, and loss spares some probe.
 package fallback
 
 import (
@@ -21,10 +21,12 @@ const (
 	probedPeerCount = 3
 	// probeInterval is also the resolution at which answers are noticed.
 	probeInterval = 25 * time.Millisecond
-	// The first probes get dialDelay before a carrier is dialed, and each batch of dials before the next.
+	// dialDelay separates the dials to one group of peers from those to the next.
 	dialDelay = 200 * time.Millisecond
-	// finalRoundCount rounds follow the opening of a carrier. At 30% loss each way, one peer misses all of them once in 800 tests.
-	finalRoundCount = 10
+	// testRoundCount rounds accompany a dial. At 30% loss each way, a sole peer answers none of them once in 800 tests.
+	testRoundCount = 10
+	// A dial that took less than minResendTime has not repeated its SYN (RFC 6298), so the link was up from its start.
+	minResendTime = time.Second
 	// testInterval separates two tests. A lossy link has many timeouts.
 	testInterval = 500 * time.Millisecond
 
@@ -125,33 +127,39 @@ func (m *Monitor) isBlocked(ctx context.Context, peers []carrierpool.Target) boo
 			}
 		}
 	})
-	if m.sendProbes(ctx, peers, 1); !rpc.Sleep(ctx, dialDelay) {
+	// A node that has had answers more likely meets a dead peer than a new firewall, which one probe shows without a dial.
+	if m.sendProbes(ctx, peers, 1); baseline > 0 && !rpc.Sleep(ctx, dialDelay) {
 		return false
 	}
-	opened, setupTime := m.openFirstCarrier(ctx, peers, &workers)
-	if setupTime < 0 {
-		return false
-	}
-	m.sendProbes(ctx, append([]carrierpool.Target{opened}, peers...), finalRoundCount)
-	// A carrier takes three round trips to open.
-	return rpc.Sleep(ctx, setupTime/2+m.config.Transport.GetTimeoutMargin()) && !isConfirmed()
+	options := rpc.HedgeOptions{Count: 1, Delay: dialDelay, Workers: &workers}
+	passed := rpc.Hedge(ctx, slices.Collect(slices.Chunk(peers, probedPeerCount)), options, func(group []carrierpool.Target) (struct{}, error) {
+		return struct{}{}, m.compareGroup(ctx, group, &workers)
+	})
+	return len(passed) > 0 && !isConfirmed()
 }
 
-// openFirstCarrier returns a negative setupTime if no peer accepts a carrier.
-func (m *Monitor) openFirstCarrier(ctx context.Context, peers []carrierpool.Target, workers *sync.WaitGroup) (_ carrierpool.Target, setupTime time.Duration) {
-	type result struct {
-		peer      carrierpool.Target
-		setupTime time.Duration
+// compareGroup dials and probes peers at once. It succeeds when a carrier is open, and the replies to the probes are overdue.
+func (m *Monitor) compareGroup(ctx context.Context, peers []carrierpool.Target, workers *sync.WaitGroup) error {
+	startTime := time.Now()
+	workers.Go(func() { m.sendProbes(ctx, peers, testRoundCount) })
+	outcomes := make(chan error, len(peers))
+	for _, peer := range peers {
+		workers.Go(func() { outcomes <- m.config.Pool.WaitUntilOpen(ctx, peer) })
 	}
-	results := rpc.Hedge(ctx, peers, rpc.HedgeOptions{Count: 1, Delay: dialDelay, Workers: workers}, func(peer carrierpool.Target) (result, error) {
-		startTime := time.Now()
-		err := m.config.Pool.WaitUntilOpen(ctx, peer)
-		return result{peer, time.Since(startTime)}, err
-	})
-	if len(results) == 0 {
-		return carrierpool.Target{}, -1
+	for range peers {
+		if <-outcomes != nil {
+			continue
+		}
+		setupTime, lastProbeAt := time.Since(startTime), startTime.Add((testRoundCount-1)*probeInterval)
+		if setupTime >= minResendTime { // The link may have been down while the probes were sent.
+			m.sendProbes(ctx, peers, testRoundCount)
+			lastProbeAt = time.Now()
+		}
+		// A carrier takes three round trips to open.
+		rpc.Sleep(ctx, time.Until(lastProbeAt)+setupTime/2+probeInterval+m.config.Transport.GetTimeoutMargin())
+		return ctx.Err()
 	}
-	return results[0].peer, results[0].setupTime
+	return carrierpool.ErrNoCarrier
 }
 
 // waitUntilRecovered returns false if ctx ends first.
