@@ -111,9 +111,12 @@ func checkSoleReachablePeer(t *testing.T, a *archivetest.Archive) {
 	dialer.IsBlocked = func(address netip.AddrPort) bool { return address != a.Nodes[2].GetAddress() }
 	reader := addPoolClient(a.Cluster, dialer, 0)
 	defer reader.Close()
-	client := archivetest.NewClient(a.Network, reader.Node, 0)
+	client, startTime := archivetest.NewClient(a.Network, reader.Node, 0), time.Now()
 	if entry, err := client.ResolveName(t.Context(), "test", "site"); err != nil || entry.CID != a.CID {
 		t.Errorf("resolved %v and %v, expected %v", entry.CID, err, a.CID)
+	}
+	if duration := time.Since(startTime); duration >= 8*time.Second {
+		t.Errorf("the name resolved after %v, expected no wait for the timeout of a dial", duration)
 	}
 	a.RequireBlocked(client)
 }

@@ -2,11 +2,13 @@ package rpc
 
 import (
 	"cmp"
+	"context"
 	"net/netip"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/carrierpool"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -49,6 +51,28 @@ func (e *Endpoint) EstimateSetupTime(contact wire.Contact) time.Duration {
 		return pool.EstimateSetupTime(cmp.Or(contact.Via, &contact).Address)
 	}
 	return 0
+}
+
+// FindCarrierRelays waits briefly for a carrier to contact. If none opens, it returns routes through a few connected peers,
+// which relay to any node of their tables. It returns nil on UDP.
+func (e *Endpoint) FindCarrierRelays(ctx context.Context, contact wire.Contact) (routes []wire.Contact) {
+	const relayCount, minWait = 2, time.Second
+	pool := e.Transport.GetActivePool()
+	if pool == nil || !contact.Address.IsValid() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(2*pool.EstimateSetupTime(contact.Address), minWait))
+	defer cancel()
+	if pool.WaitUntilOpen(ctx, e.GetCarrierTarget(contact)) == nil {
+		return nil
+	}
+	isConnected := func(peer routing.Peer) bool {
+		return peer.IsLive() && !peer.LastSeenAt.IsZero() && pool.EstimateSetupTime(peer.Address) == 0
+	}
+	for _, relay := range e.Table.SampleContacts(relayCount, isConnected) {
+		routes = append(routes, wire.Contact{Key: contact.Key, ID: contact.ID, Via: &relay})
+	}
+	return routes
 }
 
 // isDialable is the routing table's filter.

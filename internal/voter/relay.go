@@ -52,6 +52,12 @@ func (s *Service) lacksFamilyOf(target peer) bool {
 // exchangeCall returns the body of target's reply.
 func (s *Service) exchangeCall(ctx context.Context, target peer, call outgoingCall) (reply []byte, err error) {
 	contact := s.resolvePeer(target)
+	// A dial to a closed TCP port would take most of the call's timeout.
+	for _, route := range s.config.Endpoint.FindCarrierRelays(ctx, contact) {
+		if reply, err = s.callRoute(ctx, route, call); isVoterAnswer(err) {
+			return reply, err
+		}
+	}
 	if _, isKnown := s.findPeer(target.Key); isKnown || !s.lacksFamilyOf(target) {
 		if reply, err = s.callRoute(ctx, contact, call); !errors.Is(err, carrierpool.ErrNoCarrier) {
 			return reply, err
@@ -64,13 +70,18 @@ func (s *Service) exchangeCall(ctx context.Context, target peer, call outgoingCa
 			return false
 		}
 		reply, err = s.callRoute(ctx, route, call)
-		_, isBusy := rpc.GetRetryAfter(err)
-		return err == nil || isBusy || rpc.IsRejected(err, wire.ReasonUnauthorized)
+		return isVoterAnswer(err)
 	})
 	if !isReached && isThorough && errors.Is(err, errNoRelay) {
 		s.router.ReportUnreachable(contact.ID)
 	}
 	return reply, err
+}
+
+// isVoterAnswer reports whether a relayed call needs no other route.
+func isVoterAnswer(err error) bool {
+	_, isBusy := rpc.GetRetryAfter(err)
+	return err == nil || isBusy || rpc.IsRejected(err, wire.ReasonUnauthorized)
 }
 
 func (s *Service) callRoute(ctx context.Context, route wire.Contact, outgoing outgoingCall) ([]byte, error) {
