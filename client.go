@@ -15,6 +15,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/udp"
+	"github.com/lumen-archive/lumen/internal/wsdial"
 )
 
 // DefaultTimeout applies when a Timeout option is zero.
@@ -72,7 +73,7 @@ func NewClient(network *Network, options ClientOptions) (*Client, error) {
 	ownNode, err := node.Start(node.Config{
 		MeasureRunQueue: rpc.NewRunQueueMeter().MeasureLength,
 
-		Network: network, Conn: conn, UploadRate: options.UploadRate, DownloadRate: options.DownloadRate, Logger: options.Logger,
+		Network: network, Conn: conn, Fallback: wsdial.NewPool(), UploadRate: options.UploadRate, DownloadRate: options.DownloadRate, Logger: options.Logger,
 		PeerDirectory: options.PeerDirectory,
 	})
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/traffic"
 	"github.com/lumen-archive/lumen/internal/udp"
 	"github.com/lumen-archive/lumen/internal/voter"
+	"github.com/lumen-archive/lumen/internal/wsdial"
 )
 
 const (
@@ -105,7 +106,7 @@ func StartNode(network *Network, config NodeConfig) (*Node, error) {
 	inner, err := node.Start(node.Config{
 		MeasureRunQueue: rpc.NewRunQueueMeter().MeasureLength, CheckpointDirectory: voter.CreateCheckpointDirectory(),
 
-		Network: network, Conn: conn, Carriers: carriers, DataDirectory: config.DataDirectory, Advertise: config.Advertise,
+		Network: network, Conn: conn, Carriers: carriers, Fallback: wsdial.NewPool(), DataDirectory: config.DataDirectory, Advertise: config.Advertise,
 		Quota: config.Quota, CacheSize: config.CacheSize, ProviderLimit: config.ProviderLimit,
 		UploadRate: config.UploadRate, DownloadRate: config.DownloadRate, AlwaysOn: config.AlwaysOn,
 		PortMapping: config.PortMapping && !config.Listen.Addr().IsLoopback(),

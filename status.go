@@ -25,6 +25,8 @@ type Status struct {
 	Reachability string `json:"reachability"`
 	// RelayCount is the number of peers that carry requests to a node behind NAT.
 	RelayCount int `json:"relay_count"`
+	// UsesTCP means that UDP is blocked, so the node connects to its peers by WebSockets.
+	UsesTCP bool `json:"uses_tcp"`
 	// Joined means that the node is in contact with the network.
 	Joined bool `json:"joined"`
 	// CaughtUp means that the node has the provider records that it is responsible for.
@@ -107,7 +109,7 @@ func (n *Node) GetStatus() Status {
 	s, rebuilds := n.node.GetStatus(), n.node.GetRebuildStats()
 	status := Status{
 		ID: s.ID.String(), PublicKey: s.PublicKey.String(), ProtocolVersion: s.Version,
-		ListenAddress: formatAddress(s.Listen), Address: formatAddress(s.Address), RelayCount: s.RelayCount,
+		ListenAddress: formatAddress(s.Listen), Address: formatAddress(s.Address), RelayCount: s.RelayCount, UsesTCP: s.UsesCarriers,
 		Joined: s.Joined, CaughtUp: s.CaughtUp, PeerCount: s.PeerCount, OutdatedPeerCount: s.OutdatedPeerCount, NeighborhoodSize: s.MemberCount,
 		ChunkCount: s.ChunkCount, UsedBytes: s.UsedBytes, CacheBytes: s.CacheBytes, Quota: s.Quota, ProviderRecordCount: s.ProviderRecordCount,
 		RequestCount: s.RequestCount, RejectionCount: s.RejectionCount, ServedBytes: s.ServedBytes,

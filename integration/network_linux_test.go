@@ -64,7 +64,9 @@ type machine struct {
 	network    *network
 	home       string
 	binaryPath string
-	stopNode   func(os.Signal) (exitCode int)
+	// environment has further variables for its commands.
+	environment []string
+	stopNode    func(os.Signal) (exitCode int)
 }
 
 func createNetwork(t *testing.T) *network { return createNetworkWith(t, *binaryPath, "--open") }
@@ -89,6 +91,7 @@ func (m *machine) buildLumenCommand(ctx context.Context, arguments ...string) *e
 		"HOME=" + m.home, "LUMEN_NETWORK=" + filepath.Join(m.network.directory, "network.toml"),
 		"LUMEN_PUBLISHER_KEY=" + filepath.Join(m.network.directory, "publisher.key"),
 	}
+	command.Env = append(command.Env, m.environment...)
 	return command
 }
 

@@ -13,6 +13,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [finishing-together](finishing-together.md): dividing ranges by their predicted finishing time, and ready queues for thousands of streams.
 - [read-timeouts](read-timeouts.md): timeouts while a holder was up.
 - [dial-budget](dial-budget.md): how many new peers a reader behind NAT may dial.
+- [tcp-fallback](tcp-fallback.md): reading and writing where UDP is blocked.
 - [first-block](first-block.md): the round trips before a download reaches its holders.
 - [repair-packets](repair-packets.md): erasure coding at the end of a download, in place of a retransmission round.
 - [link-estimates](link-estimates.md): three wrong estimates that made long runs slower.

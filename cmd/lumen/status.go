@@ -109,6 +109,8 @@ func describeReachability(status lumen.Status) string {
 	switch {
 	case status.PeerCount == 0:
 		return "Unknown, because no peer answers; listening on " + status.ListenAddress
+	case status.UsesTCP:
+		return fmt.Sprintf("Through %d relays over TCP, because UDP is blocked", status.RelayCount)
 	case status.IsDirectlyReachable():
 		return "Yes, directly at " + status.Address
 	case status.Address != "":

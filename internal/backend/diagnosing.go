@@ -1,7 +1,9 @@
 package backend
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/lumen-archive/lumen/internal/download"
@@ -9,6 +11,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
+
+var errDialsPending = errors.New("no answer yet")
 
 // Diagnosing is a client's own node. It has no status command, so its errors name its problems.
 type Diagnosing struct{ *node.Node }
@@ -24,7 +28,8 @@ func (b Diagnosing) addProblems(err error) error {
 		} else {
 			err = fmt.Errorf("%w; all known peers have stopped answering", err)
 		}
-		if tcpErr := status.DialedCarriers.LastError; tcpErr != nil && !status.UsesCarriers {
+		if dials := status.DialedCarriers; dials.DialCount > 0 && !status.UsesCarriers {
+			tcpErr := cmp.Or(dials.LastError, errDialsPending)
 			err = fmt.Errorf("%w over UDP or TCP (%s); %s", err, tcpErr.Error(), node.ConnectionAdvice)
 		}
 	}

@@ -3,6 +3,7 @@
 package rig
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
@@ -16,19 +17,21 @@ import (
 
 const (
 	// The virtio header has the GSO type at offset 1, and the segment size at offset 4.
-	virtioHeaderSize = 10
-	ipHeaderSize     = 20
-	udpHeaderSize    = 8
-	maxFrameSize     = 65536 + virtioHeaderSize
-	maxQueueDelay    = 25 * time.Millisecond
+	virtioHeaderSize  = 10
+	ipHeaderSize      = 20
+	udpHeaderSize     = 8
+	maxFrameSize      = 65536 + virtioHeaderSize
+	defaultQueueDelay = 25 * time.Millisecond
 )
 
-// Link describes each direction of a delay line, which has a queue of 25 ms.
+// Link describes each direction of a delay line.
 type Link struct {
 	RoundTrip time.Duration
 	// Loss is independent for each packet of a train.
 	Loss          float64
 	BitsPerSecond float64
+	// QueueDelay is the length of the queue. 0 selects 25 ms.
+	QueueDelay time.Duration
 }
 
 // StartDelayLine forwards between the namespaces on one core, until stop is called. It keeps trains whole
@@ -84,7 +87,8 @@ type frame struct {
 }
 
 func newDirection(link Link, input, output int) *direction {
-	ring := make([]byte, int(2*link.BitsPerSecond/8*(link.RoundTrip/2+maxQueueDelay).Seconds())+4*maxFrameSize)
+	link.QueueDelay = cmp.Or(link.QueueDelay, defaultQueueDelay)
+	ring := make([]byte, int(2*link.BitsPerSecond/8*(link.RoundTrip/2+link.QueueDelay).Seconds())+4*maxFrameSize)
 	for index := 0; index < len(ring); index += unix.Getpagesize() {
 		ring[index] = 1 // Page faults would delay the first frames.
 	}
@@ -109,7 +113,7 @@ func (d *direction) readFrame() (isRead bool) {
 	}
 	size, err := unix.Read(d.input, d.ring[d.ringOffset:][:maxFrameSize])
 	now := time.Now()
-	if err != nil || d.linkFreeAt.Sub(now) > maxQueueDelay {
+	if err != nil || d.linkFreeAt.Sub(now) > d.QueueDelay {
 		return err == nil
 	}
 	f := frame{data: d.ring[d.ringOffset:][:size]}
