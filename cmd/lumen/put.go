@@ -18,8 +18,12 @@ import (
 )
 
 // uploadGCPercent halves the time of a tree's scan, which allocates much and keeps little. The memory
-// limit that connect sets still bounds the heap.
+// limit still bounds the heap.
 const uploadGCPercent = 800
+
+// parityMemory is what a parity.Builder takes outside the client's limit. Without room for it, the collector
+// runs 8 times a second, and each time empties the pool of chunk buffers.
+const parityMemory = 52 << 20
 
 type putCommand struct {
 	Path   string       `arg:"" optional:"" type:"path" help:"File or directory to store, or - for standard input. Only --onto can do without."`
@@ -173,6 +177,9 @@ func (cmd *putCommand) upload(ctx context.Context, c *console, options lumen.Put
 		return err
 	}
 	defer client.Close()
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(streamMemoryLimit + runtimeMemory + parityMemory)
+	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(uploadGCPercent)
 	}
