@@ -1,7 +1,6 @@
 package parity
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -83,6 +82,8 @@ type Builder struct {
 type deferredChunk struct {
 	key  chunk.Key
 	data []byte
+	// isCopy means that the builder owns data.
+	isCopy bool
 }
 
 // AddProtectedFile lets the groups use the budget that a file with parity of its own leaves over.
@@ -110,7 +111,7 @@ func (b *Builder) Add(key chunk.Key, data []byte) error {
 	b.totalBytes += int64(len(data))
 	b.budget += int64(len(data))/budgetDivisor - getMemberCost(len(data))
 	if b.sums == nil && (len(b.deferred) < MaxParityCount-1 || b.budget < minEncodingBudget) {
-		b.deferred = append(b.deferred, deferredChunk{key: key, data: bytes.Clone(data)})
+		b.deferred = append(b.deferred, deferredChunk{key: key, data: copyChunk(data), isCopy: true})
 	} else {
 		b.deferred = append(b.deferred, deferredChunk{key: key, data: data})
 		b.encodeDeferred(chunk.MaxSize)
@@ -138,8 +139,8 @@ func (b *Builder) encodeDeferred(shardSize int) {
 		b.sums = newEncoder(shardSize)
 	}
 	for _, member := range b.deferred {
-		b.sums.addMember(member.data)
 		_, hashes := chunk.HashBlocks(member.data)
+		b.sums.addMember(member.data, member.isCopy)
 		b.hashes = append(b.hashes, hashes...)
 		b.members = append(b.members, Ref{Key: member.key, Size: len(member.data)})
 	}

@@ -1,6 +1,7 @@
 package parity
 
 import (
+	"bytes"
 	"crypto/subtle"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/klauspost/reedsolomon"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkbuffer"
 )
 
@@ -118,13 +120,27 @@ func newEncoder(size int) *encoder {
 	return e
 }
 
-// addMember does not keep data.
-func (e *encoder) addMember(data []byte) {
-	if len(e.pending) == batchLength-1 {
-		e.flushBatch(data)
-		return
+// copyChunk returns a copy for chunkbuffer.Release. Only a full chunk takes a pooled buffer, because many smaller ones can be deferred.
+func copyChunk(data []byte) []byte {
+	if len(data) < chunk.MaxSize {
+		return bytes.Clone(data)
 	}
-	e.pending = append(e.pending, append(chunkbuffer.Allocate(len(data))[:0], data...))
+	return append(chunkbuffer.Allocate(len(data))[:0], data...)
+}
+
+// addMember takes over data if it is a result of copyChunk, as isCopy says, and otherwise does not keep it.
+func (e *encoder) addMember(data []byte, isCopy bool) {
+	switch {
+	case isCopy:
+		e.pending = append(e.pending, data)
+	case len(e.pending) < batchLength-1:
+		e.pending = append(e.pending, copyChunk(data))
+	default:
+		e.flushBatch(data)
+	}
+	if len(e.pending) == batchLength {
+		e.flushBatch()
+	}
 }
 
 // flushBatch adds the pending members, followed by last.
