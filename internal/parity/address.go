@@ -27,6 +27,8 @@ const (
 	// Every size leaves at least nonceSize bytes in the last BLAKE3 block.
 	nonceSize      = 4
 	maxTrailerSize = 1 + guts.BlockSize + sizeModulus
+	// nonceGroupLength nonces are hashed together.
+	nonceGroupLength = 16
 )
 
 // Query asks for the chunks that may be the parity lists of a manifest.
@@ -63,22 +65,50 @@ func appendTrailer(data []byte, manifest chunk.Key) []byte {
 	data = append(data, make([]byte, paddingSize)...)
 	last, leftSubtrees := hashAllButLastBlock(data)
 	prefix := binary.BigEndian.Uint32(manifest[:])
-	nonce := findSmallestNonce(func(nonce uint32) bool {
-		node := last
-		node.Block[0] = nonce
-		for _, left := range slices.Backward(leftSubtrees) {
-			node = guts.ParentNode(left, guts.ChainingValue(node), &guts.IV, 0)
-		}
-		node.Flags |= guts.FlagRoot
-		return bits.LeadingZeros32(bits.ReverseBytes32(guts.ChainingValue(node)[0])^prefix) >= prefixBits
+	nonce := findSmallestNonce(func(first uint32) (index int) {
+		outputs := hashNonces(last, leftSubtrees, first)
+		return slices.IndexFunc(outputs[:], func(output [8]uint32) bool {
+			return bits.LeadingZeros32(bits.ReverseBytes32(output[0])^prefix) >= prefixBits
+		})
 	})
 	binary.LittleEndian.PutUint32(data[len(data)-int(last.BlockLen):], nonce)
 	return data
 }
 
+// hashNonces returns the root hashes for the nonces from first on. It goes up the tree one level at a time, so that
+// the processor overlaps the compressions, each of which is one long chain of dependent instructions.
+func hashNonces(last guts.Node, leftSubtrees [][8]uint32, first uint32) (outputs [nonceGroupLength][8]uint32) {
+	var blocks [nonceGroupLength][16]uint32
+	var results [nonceGroupLength][16]uint32
+	for index := range blocks {
+		blocks[index] = last.Block
+		blocks[index][0] = first + uint32(index)
+	}
+	for node, level := last, len(leftSubtrees); ; level-- {
+		if level == 0 {
+			node.Flags |= guts.FlagRoot
+		}
+		for index := range blocks {
+			guts.Compress(&results[index], &node.CV, &blocks[index], node.Counter, node.BlockLen, node.Flags)
+		}
+		if level == 0 {
+			break
+		}
+		node = guts.ParentNode(leftSubtrees[level-1], [8]uint32{}, &guts.IV, 0)
+		for index := range blocks {
+			blocks[index] = node.Block
+			*(*[8]uint32)(blocks[index][8:]) = [8]uint32(results[index][:])
+		}
+	}
+	for index := range outputs {
+		outputs[index] = [8]uint32(results[index][:])
+	}
+	return outputs
+}
+
 // findSmallestNonce searches on all cores. Batches start in ascending order, and each one that has
 // started is completed, so the result does not depend on scheduling.
-func findSmallestNonce(isMatch func(nonce uint32) bool) uint32 {
+func findSmallestNonce(findInGroup func(first uint32) (index int)) uint32 {
 	const batchLength = 1024
 	var nextNonce atomic.Uint32
 	var isFound atomic.Bool
@@ -88,9 +118,9 @@ func findSmallestNonce(isMatch func(nonce uint32) bool) uint32 {
 		workers.Go(func() {
 			for !isFound.Load() {
 				end := nextNonce.Add(batchLength)
-				for nonce := end - batchLength; nonce < end; nonce++ {
-					if isMatch(nonce) {
-						matches[index] = nonce
+				for nonce := end - batchLength; nonce < end; nonce += nonceGroupLength {
+					if offset := findInGroup(nonce); offset >= 0 {
+						matches[index] = nonce + uint32(offset)
 						isFound.Store(true)
 						return
 					}
