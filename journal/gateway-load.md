@@ -33,11 +33,32 @@ Fixes F520, F521 and F524. F90 stays open. [read-ahead](read-ahead.md) has the m
 | Header and body in one `writev`, and fewer collections; `cached-small` | 44,345 | 45,062, within the noise |
 | No 64 KiB buffer for each refusal, retries spread at 1,000 a second, and 32 KiB of each stream charged to the cache; `overload-19000` | 1.9-3.8 Gbit/s, 12,000 broken connections | 7.4, none |
 
+### A burst passed the bandwidth check (F780)
+
+A request was checked against the number of waiting streams, but counted only once it waited. All that were scheduled in between passed: 427 to 505 clients on a link for 284, in 4 of 24 runs
+with 16 threads on 2 cores. Now the check adds to the count in one step, and the first segment keeps that count while it is in flight.
+
+### Huge pages
+
+Page faults took 6% of the CPU time and TLB shootdowns 3%, and the rest of the profile was flat with cache misses. Many distributions give transparent huge pages only on request, and Go makes none.
+The gateway now advises them for a buffer of nearly its whole limit, and frees that, so the heap grows into it. On an idle machine, with the [event queue](several-cores.md#the-downloaders-event-queue):
+
+| Case | Without | With |
+|---|---|---|
+| `mixed-2000`, Gbit/s | 9.4, 9.0, 8.2 | 11.1, 8.2, 8.9 |
+| `fast-2000` | 7.5, 8.1, 8.1 | 8.0, 8.6, 9.6 |
+| `ranges`, 1,000 a second | 9.8, 9.7, 9.2 | 10.6, 11.3, 10.1 |
+| `cached-small`, 1,000 a second | 52, 47, 50 | 54, 50, 51 |
+| Peak MiB in `mixed-2000` | 985-991 | 999-1,004 |
+
+Advising only the chunk buffers gained 12% of the CPU time in one series on a busy machine and nothing in another, where the whole heap gained a fifth. For `get` it was within the noise, and clearing
+fresh huge pages took 7% of its time, which a small download would not earn back.
+
 ## What keeps it from the roofline
 
-- **Streams.** The gateway uses 3.1 of its 4 cores at 3.6 s/GB, against about 1.4 for decrypting, hashing and the sockets. The rest is the cost of each fetch, and threads that sleep and
-  wake at the transport's serial pass and the downloader's lock. Flat combining of that lock only moved the wait from the pass to the receivers (3.73, 4.70, 4.65 Gbit/s against 3.66, 3.85, 4.61),
-  and was dropped. Spinning raised the busy cores, and the cost with them.
+- **Streams.** The gateway uses 3.5 of its 4 cores at about 3 s/GB, against about 1.4 for decrypting, hashing and the sockets. The rest is the cost of each fetch, and threads that sleep and
+  wake. A fifth of the buffers miss their pool, because their sizes change and each collection empties it. Flat combining of the downloader's lock gained nothing
+  (3.73, 4.70, 4.65 Gbit/s against 3.66, 3.85, 4.61), and spinning raised the cost with the busy cores.
 - **Small files** take 74 µs against nginx's 29. System calls are a quarter, and `net/http` about a third. The rest is spread over some 65 allocations and 20 lock acquisitions, none above 4%.
   A cache of prepared responses might save a fifth, and would repeat the checks of takedowns.
 - **Small `--memory`.** Below 48 MiB the collector reaches its CPU limit and lets the heap overshoot. A lower runtime limit made that no better: 141 MiB for 64. A smaller cache did: 120.

@@ -38,6 +38,14 @@ Single runs on a busy 32-core machine, unless in virtual time.
 | Encode parity on 4 cores | 900 to 1,190 MB/s |
 | Take a stream buffer's page faults before its fetch | Gateway, 80 MB: 0.25 to 0.19 s. `get` gained nothing, and does not do it |
 
+A tree of 30 files of 20 MB, on 4 cores of a busy machine, three runs each, alternately. Each row is against the one before it:
+
+| Change | CPU s/GB before | After |
+|---|---|---|
+| Room for the parity builder in the runtime's limit. The collector ran 5 to 8 times a second, and emptied the pool of buffers. Peak memory: 165 to 216 MiB | 18.4, 18.7, 17.6 | 16.5, 15.8, 15.5 |
+| One pooled copy of a deferred chunk, instead of garbage and a second copy | 16.5, 15.8, 15.5 | 15.1, 15.5, 15.0 |
+| Hash 16 nonces at each level before the next, so that the processor overlaps them. The search alone: 0.21 to 0.13 s | 15.3, 15.7, 15.7 | 13.8, 14.5, 14.0 |
+
 ## What failed
 
 - **`syncfs` in place of 50,000 syncs** cut that step from 3.7 to 2.3 s. But it also writes an old copy that is still
@@ -48,5 +56,6 @@ Single runs on a busy 32-core machine, unless in virtual time.
 ## What remains
 
 - A small `put` saves its catalog entry after the content, so that no entry names unsaved content, and searches 2^18 nonces for it.
+- One large file is far from 3.5 s/GB. By its profile, sending, the two reads, one hash and the parity code alone take about 3.2. A chunk is still hashed three times, of which two (7%) could be saved.
 - A large `put` is bound by the one disk, and parity adds 16% of bytes to 10 MB.
 - Replacing a copy that is not yet on disk takes 5.1 s against 1.6 s, because the first release syncs nothing.

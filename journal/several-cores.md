@@ -69,10 +69,31 @@ A file of 1.5 GB, three runs each, alternately. Gbit/s, except for handshakes a 
 On a machine that ran nothing else, with 2 GB and the earlier commit a98c7cc3, `get` had 7.6, 3.5, 9.0 against 4.2, 2.0, 4.5; a holder on one core
 5.5, 6.1, 6.0 against 3.9, 3.8, 4.1; and on three 4.2, 11.8, 11.1 against 4.1, 3.8, 4.0.
 
+## The downloader's event queue
+
+In a trace of a gateway with 2,000 clients, the 4 receivers spent 1.4 of their 4 seconds a second waiting for the downloader's lock, or for a core after it, although it was held under half of the time.
+A range took it six times, three of them inside the transport's serial pass. Now no callback waits: it posts its event, and whoever holds the lock runs it. Blocks are
+reserved under a mutex of their own chunk, since the header tells a callback where they belong.
+
+On an idle machine, alternately. The commit before is f2365b0d, and the later one also has half an hour of unrelated changes.
+
+| Case | Before | After |
+|---|---|---|
+| `get`, 4 cores; Gbit/s | 7.9, 7.5, 7.4 | 9.8, 11.3, 10.0 |
+| `get` at 50 ms and 3% loss | 3.7, 4.5, 3.8 | 3.9, 3.0, 4.8 |
+| Gateway, `mixed-2000` | 7.8, 6.4, 5.6 | 9.4, 9.0, 8.2 |
+| `fast-2000` | 4.1, 6.4, 6.6 | 7.5, 8.1, 8.1 |
+| `ranges`, 1,000 a second | 7.7, 7.3, 7.3 | 9.8, 9.7, 9.2 |
+
+| What failed | Why |
+|---|---|
+| Flat combining, where callers wait for their events | The wait only moves from the pass to the receivers. |
+| A queue of 64 events | Streams get their turns in bursts, which filled it, and a receiver then waited a quarter of its time as before: 4.8, 4.7 Gbit/s on a busy machine, against 5.4, 5.7 with 1,024. |
+
 ## What is left
 
 - `get` on one core, with its output discarded, takes 1.1 to 1.2 s/GB, which is the roofline. On four it takes about 2 s/GB, for wakeups and for state that moves between caches.
 - A file takes one write at a time. On tmpfs ours cost 0.8 to 0.9 s/GB, mostly to allocate pages, which allows about 9.5 Gbit/s. Six chunks were waiting for the writer on average.
-- With the output discarded, `get` reaches 8.5 to 10 Gbit/s on 2.3 cores. The receivers then wait a third of their time, half of it for the downloader's lock, under which the scheduler scans a stream's fetches.
+- At 50 ms and 3% loss, `get` uses under 2 cores. Samples showed one or two holders at the window's limit of 16 MiB, each sending about 1 Gbit/s, while others had nothing to send. That was not followed up.
 - `cat` on one core gained nothing. A third of its CPU time in this benchmark is the pipe.
 - Under a hypervisor that withheld CPU time, one run of a holder fell from 11 to 4.2 Gbit/s, and one of `get` from 9 to 3.5. The cause was not traced.
