@@ -73,6 +73,8 @@ func BenchmarkSearch(b *testing.B) {
 		must(x.Search(b.Context(), Query{}, x.filter))
 		b.Logf("indexed %d paths in %v, into %d MB", *pathCount, time.Since(startTime), must(os.Stat(x.database.path)).Size()/1e6)
 	}
+	for c := new(compactor); must(c.runStep(b.Context(), x.database.startSession())); {
+	}
 	a.entries = make([]catalog.Entry, x.countRows("entries")) // The cursor is at their end.
 	x.Follow()
 	for index, counts := range [][2]int{{1, 1}, {2, 2}, {3, 3}, {4, 4}, {5, 5}, {1, 5}} {

@@ -22,7 +22,7 @@ import (
 )
 
 // formatVersion changes with the schema, the row IDs or the terms. An index of another version is rebuilt.
-const formatVersion = 2
+const formatVersion = 3
 
 // maxReaderCount bounds the concurrent queries, and with them the CPU time and memory that searches take.
 const maxReaderCount = 4

@@ -117,6 +117,39 @@ func TestTakedownHidesAResultUntilItsUndo(t *testing.T) {
 	})
 }
 
+func TestHiddenWorksTakeNoRoomOnAPage(t *testing.T) {
+	runArchive(t, func(t *testing.T, a *fakeArchive) {
+		var paths []string
+		for index := range 2 * maxProbeCount {
+			paths = append(paths, fmt.Sprintf("a b c %d", index))
+		}
+		hidden := a.saveTree(paths...)
+		a.publish("p/hidden", hidden)
+		a.publish("p/copy", hidden)
+		a.publish("p/shown", a.saveTree("a b c with a longer name", "a/b/c"))
+		x := a.openIndex(Config{})
+		must(x.Search(t.Context(), Query{}, x.filter))
+		a.blockRanges(takedown.NewRange(hidden.Key, 0, 1))
+		for _, text := range []string{"a", "a b c"} {
+			x.requireResults(text, "shown/a b c with a longer name", "shown/a/b/c")
+		}
+	})
+}
+
+func TestIdleIndexMergesItsSegments(t *testing.T) {
+	runArchive(t, func(t *testing.T, a *fakeArchive) {
+		root, _ := a.savePagedTree("a", "b", "c")
+		a.publish("p/tree", root)
+		x := a.openIndex(Config{})
+		x.Follow()
+		time.Sleep(time.Minute)
+		x.requireResults("b", "tree/b")
+		if count := x.countRows("(SELECT DISTINCT segid FROM file_terms_idx)"); count != 1 {
+			t.Errorf("%d segments, expected 1", count)
+		}
+	})
+}
+
 func TestCutoffAfterIndexingRestoresTheLastValidEdition(t *testing.T) {
 	runArchive(t, func(t *testing.T, a *fakeArchive) {
 		a.publish("p/letters", a.saveTree("genuine"))

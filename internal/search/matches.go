@@ -1,6 +1,7 @@
 package search
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
@@ -11,6 +12,7 @@ import (
 // matchedWork is shared by the matches of one work.
 type matchedWork struct {
 	catalog.Entry
+	id                 int64
 	root, contextTerms string
 	isTree             bool
 	// isHidden means that the work is void or blocked as a whole.
@@ -71,6 +73,17 @@ func (r *matchReader) readMatches(tx transaction, selected tier, rowIDs []int64)
 	return matches, nil
 }
 
+// listHiddenWorks returns the IDs of the hidden works whose files have matched.
+func (r *matchReader) listHiddenWorks() (ids []int64) {
+	for _, matched := range r.worksByPage {
+		if matched != nil && matched.isHidden.Load() {
+			ids = append(ids, matched.id)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
 func (r *matchReader) readWork(tx transaction, id int64) (*matchedWork, error) {
 	if matched, isRead := r.works[id]; isRead {
 		return matched, nil
@@ -83,7 +96,7 @@ func (r *matchReader) readWork(tx transaction, id int64) (*matchedWork, error) {
 	if err != nil {
 		return nil, err
 	}
-	matched := &matchedWork{Entry: entry.WithRevocations(r.revocations), root: entry.CID.String(), contextTerms: buildContextTerms(entry), isTree: w.state == stateIndexedTree}
+	matched := &matchedWork{id: id, Entry: entry.WithRevocations(r.revocations), root: entry.CID.String(), contextTerms: buildContextTerms(entry), isTree: w.state == stateIndexedTree}
 	matched.isHidden.Store(w.encodedEntry == "" || matched.IsVoid)
 	r.works[id] = matched
 	return matched, nil

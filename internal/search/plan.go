@@ -29,6 +29,8 @@ const (
 	maxProbeCount = 128
 	// maxNestedWordCount keeps an expression within the stack of FTS5's parser.
 	maxNestedWordCount = 12
+	// maxExcludedWorkCount keeps an expression within the depth that FTS5 allows.
+	maxExcludedWorkCount = 64
 	// maxSampleCount bounds the time that the estimate of a word's frequency takes.
 	maxSampleCount = 4096
 )
@@ -39,6 +41,8 @@ type plan struct {
 	// isProbed means that probedRowIDs has the first matching files of any tier.
 	isProbed     bool
 	probedRowIDs []int64
+	// hiddenWorkIDs are left out by FTS5, which skips their files several times faster than a caller can.
+	hiddenWorkIDs []int64
 }
 
 // listRowIDs returns the first count row IDs of selected after the row ID after. Those of files include other tiers,
@@ -108,6 +112,13 @@ func (p *plan) listFiles(tx transaction, selected tier, after int64, count int) 
 			expression = "(" + expression + `) NOT "` + contextPrefix + `"`
 		}
 		expression += " AND " + operand
+	}
+	if len(p.hiddenWorkIDs) > 0 {
+		var terms []string
+		for _, id := range p.hiddenWorkIDs[:min(len(p.hiddenWorkIDs), maxExcludedWorkCount)] {
+			terms = append(terms, `"`+formatWorkTerm(id)+`"`)
+		}
+		expression = "(" + expression + ") NOT (" + strings.Join(terms, " OR ") + ")"
 	}
 	return tx.listMatches("file_terms", expression, after, count)
 }

@@ -206,6 +206,7 @@ func (s *searcher) run(ctx context.Context) (Page, error) {
 			matches = slices.DeleteFunc(matches, func(m match) bool { return p.classifyFile(m) != position.tier })
 		}
 		s.addResults(checkCtx, matches, position.tier)
+		p.hiddenWorkIDs = reader.listHiddenWorks()
 		if len(rowIDs) < batchSize {
 			position = cursor{tier: position.tier + 1, rowID: -1}
 			continue

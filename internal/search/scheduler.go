@@ -30,6 +30,7 @@ type scheduler struct {
 	session       session
 	first, second pool
 	running       map[int64]*pool
+	compactor     compactor
 	finished      chan attemptResult
 }
 
@@ -78,6 +79,15 @@ func (s *scheduler) run(ctx context.Context, isSinglePass bool) error {
 		}
 		if isSinglePass && len(s.running) == 0 {
 			return nil
+		}
+		if len(s.running) == 0 {
+			hasMore, err := s.compactor.runStep(ctx, s.session)
+			if err != nil {
+				return err
+			}
+			if hasMore {
+				continue
+			}
 		}
 		if err := s.waitForChange(ctx); err != nil {
 			return err

@@ -1,4 +1,4 @@
--- The keys are "stamp", "cursor" and "revocation_digest".
+-- The keys are "stamp", "cursor", "revocation_digest" and "merged_size".
 CREATE TABLE settings (key TEXT PRIMARY KEY, value TEXT NOT NULL) WITHOUT ROWID;
 
 -- A copy of the catalog. entry is JSON, without the fields that a revocation changes.

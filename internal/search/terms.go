@@ -3,6 +3,7 @@ package search
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
@@ -96,5 +97,10 @@ func buildContextTerms(entry catalog.Entry) string {
 			distinct = append(distinct, word)
 		}
 	}
-	return formatTerms(contextPrefix, distinct)
+	return formatTerms(contextPrefix, distinct) + formatWorkTerm(deriveID(entry.GetKey(), documentIDBits))
+}
+
+// formatWorkTerm returns a term that all files of a work have, and no others.
+func formatWorkTerm(workID int64) string {
+	return contextPrefix + contextPrefix + strconv.FormatInt(workID, 36)
 }
