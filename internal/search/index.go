@@ -63,6 +63,8 @@ type Index struct {
 	// updateSlot is held by Update.
 	updateSlot chan struct{}
 	lastPoll   atomic.Pointer[poll]
+	// hasContact is set once voters have answered. Until then, the takedowns and revocations are unknown.
+	hasContact atomic.Bool
 
 	isFollowing   atomic.Bool
 	followCtx     context.Context
@@ -196,6 +198,9 @@ func (x *Index) readEntries(ctx context.Context, s session) error {
 				return err
 			}
 		}
+	}
+	if listErr == nil || progress.FinishedShardCount > 0 {
+		x.hasContact.Store(true)
 	}
 	if len(batch) > 0 {
 		if err := flushBatch(); err != nil {

@@ -247,6 +247,7 @@ func TestUnreadCatalogMakesAnAnswerIncomplete(t *testing.T) {
 		x.requireResults("file", "c/file")
 		a.change(func() { a.listErr = &catalog.IncompleteError{Shards: []int{1}, Cause: download.ErrTimeout} })
 		x.requireGaps("file", Gaps{IsCatalogBehind: true}, "c/file")
+		a.openIndex(Config{}).requireGaps("file", Gaps{IsCatalogBehind: true}) // It has never heard of the takedowns.
 		x.Follow()
 		time.Sleep(time.Minute)
 		x.requireGaps("file", Gaps{IsCatalogBehind: true}, "c/file")

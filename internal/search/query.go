@@ -184,6 +184,9 @@ func (s *searcher) run(ctx context.Context) (Page, error) {
 	if err != nil {
 		return Page{}, err
 	}
+	if !s.index.hasContact.Load() {
+		return Page{Results: []Result{}, Gaps: Gaps{IsCatalogBehind: true}}, nil
+	}
 	revocations, err := s.index.config.ReadRevocations(ctx)
 	if err != nil {
 		return Page{}, err
