@@ -77,6 +77,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [repair-omits-first-release-records](repair-omits-first-release-records.md): old records that `network repair` left out.
 - [publisher-quotas](publisher-quotas.md): what a quota counts, and who enforces it.
 - [catalog](catalog.md): why the voters store the entries, and how they are imported and rebuilt.
+- [search](search.md): the choice of SQLite FTS5, ranking by row ID, and the plan for queries of several words.
 - [incremental-editions](incremental-editions.md): extending a published tree without a copy of it.
 - [statements](statements.md): logs of signed statements on the voters, cursors, and reads that never go back.
 - [slow-listing](slow-listing.md): why a listing overloaded a slow downlink.
