@@ -79,4 +79,5 @@ Chromium saved 100 MB from 60 nodes, 18 of them behind strict NAT, at 200 Mbit/s
 
 A browser has no kernel timestamps, so messages that arrive while its worker is busy look like a burst, and the link's queue drops 2,000 to 11,000 packets.
 A larger allowance for that error looked like the remedy, but was not kept: it saved few bytes, and Firefox fell from 116-129 to 107-121 Mbit/s in four pairs of runs.
-ChaCha20-Poly1305 is now the largest item, at a fifth of the worker's time. At 50 Mbit/s, Chromium read at 41.7 and 40.4.
+ChaCha20-Poly1305 is now the largest item, at a fifth of the worker's time. Passing datagrams to Go every 8 ms instead of 2
+changed nothing (120-126 against 121-126 Mbit/s). At 50 Mbit/s, Chromium read at 41.7, 40.4 and 40.9, Firefox at 39.5, and Chromium over ICE-TCP at 30.1.
