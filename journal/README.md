@@ -98,6 +98,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [uplink-estimate](uplink-estimate.md): one owner for that estimate.
 - [reordering](reordering.md): reordered packets that counted as lost.
 - [reachability](reachability.md): a route for every caller, behind real NATs.
+- [carriers](carriers.md): accepting WebRTC and TCP in the node, in few round trips and with little CPU.
 - [large-networks](large-networks.md): the routing table, provider tables and `network repair` at 100,000 nodes.
 - [membership](membership.md): noticing neighbors' joins and departures, and healing partitions.
 
