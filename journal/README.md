@@ -24,6 +24,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [gateway-load](gateway-load.md): admitting thousands of clients by memory and bandwidth.
 - [gateway-disk-cache](gateway-disk-cache.md): a cache on disk that trusts nothing in it.
 - [sync](sync.md): mirroring in place, and deciding that a file is unchanged.
+- [browser-client](browser-client.md): the Go client in a page: its size, and saving and playing verified bytes.
 
 ## Popular content and overload
 

@@ -1,5 +1,5 @@
 // Saves a file in two steps: into a blob, which the browser keeps in a temporary file, and from there as a download.
-// So a download exists only for a complete file. Firefox reports a streamed download as complete when it breaks off.
+// So a download exists only for a complete file. Firefox never ends a streamed download whose body fails.
 
 import type { Item } from "../protocol.js";
 import type { Client } from "./client.js";
