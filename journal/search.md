@@ -36,7 +36,9 @@ The words are independent, so a long query of common words has few matches, whic
 | Rarest word first, in a nest; leaves of 480 bytes; one probe for all tiers | 14 | 49 | 87 | 202 | 128 |
 | Word starts as terms, in place of a prefix query (p50 of 4 words: 20 to 13 ms) | 15 | 54 | 86 | 206 | 113 |
 | All segments merged into one, which takes 21 s | 14 | 36 | 58 | 160 | 76 |
+| A new build, with a term for each work, and tiers that continue after the probe | 13 | 43 | 86 | 159 | 108 |
 
+- An equal mix of 1 to 5 words has a p99 of 87 ms, and of 121 ms before the merge. The build took 3 to 9 minutes on busy cores, and 1 GB.
 - The nest alone took single queries from 140 to 3 ms, and from 307 to 39 ms. The other two parts of that step were not measured apart.
 - Continuing each tier from the end of the probe gained nothing measurable.
 - What remains is about 100 ns for each posting of the two rarest words, or a leaf read for each posting of the rarest. Bitmaps of the common words would remove that, but they would be a second index of our own.
