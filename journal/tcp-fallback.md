@@ -53,6 +53,9 @@ The link carries 45.7 Mbit/s of payload over TCP with that loss, or 17.5 s for t
 | A gain of 1.5 without the allowance for the set-up | 37.6 | 1.18 | 67 | |
 | A gain of 1.5 without the added RTT | 36.7 | 1.18 | 45 | |
 | A gain of 1.3, and a range is charged over its whole expected time | 39.0 | 1.18 | 47 | 20.8 |
+| The same with a gain of 1.4, on idle cores | 39.6, 39.5, 39.8 | 1.20 | | **13.9** |
+| The same with 1.8 | 35.2 | 1.33 | 58 | 22.6 |
+| **1.4, and 1.8 while most outstanding bytes are late** | 39.4, 39.5 | 1.20, 1.19 | 47, 45 | 21.4, 23.1 |
 
 TCP releases everything behind a lost segment at once. The unchanged estimate took those bursts for 80 to 250 Mbit/s, and had up
 to 25 MB outstanding. Ranges became overdue and were repeated through relays, and a fifth of all segments overflowed the queue.
@@ -60,7 +63,7 @@ to 25 MB outstanding. Ranges became overdue and were repeated through relays, an
 A wrong guess was that the mean rate is the capacity. Under CUBIC each connection gives about 0.55 Mbit/s, so the sources limit that rate. The lower capacity
 admitted fewer of them, and fell to 0.4 Mbit/s. What remains under CUBIC is that rate times about 45 holders; only more
 connections to each would raise it. What remains under BBR is the start: 0.7 s to fall back, and 4 round trips each to the manifest's and the chunks' holders.
-The chosen design is the last row, with a gain of 1.4.
+Over UDP, the same reader gets 43.7 to 44.7 Mbit/s.
 
 ## Writing
 

@@ -11,8 +11,8 @@ import (
 // therefore show neither the link's rate nor its queue, and no loss is visible. TCP avoids congestion itself, so the
 // reader only has to keep enough outstanding. journal/tcp-fallback.md has the measurements behind these constants.
 const (
-	// streamGain times the capacity is outstanding for one latency. More overflows the link's queue under BBR,
-	// and less leaves slow connections idle under CUBIC.
+	// streamGain times the capacity is outstanding for one latency. More overflows the link's queue under BBR.
+	// Slow connections, as under CUBIC with loss, need maxGain to stay busy.
 	streamGain = 1.4
 	// streamRateWeight is that of one round trip in the mean rate.
 	streamRateWeight  = 0.25
@@ -35,6 +35,9 @@ func (d *downlink) observeStreamArrivals(now time.Time, current arrivals) {
 	}
 	d.capacity = max(d.capacity, d.streamRate, minCapacity)
 	d.gain = streamGain
+	if areSourcesSlow := d.outstandingBytes > 2*d.chargedBytes; areSourcesSlow {
+		d.gain = maxGain
+	}
 	d.interval = newInterval(now, current)
 }
 
