@@ -1,8 +1,3 @@
-// Package voter decides not-found. Each saved key leaves a mark on the voters of its shard: a write
-// needs 5 of them, and a denial needs all but 4. docs/not-found.md specifies the protocol.
-//
-// The protocol does no I/O and is deterministic: it runs as coroutines of one machine, which takes
-// events and the time. Service connects a machine to the network and the disk.
 package voter
 
 import (
