@@ -23,7 +23,20 @@ A small chunk has 7 replicas, so 20 MB allow 2.8 MB of distinct bytes. That deci
 
 **Compare-and-swap.** A reservation alone is not enough: A reserves 5 and stalls, B reserves 6 and extends 4, and A's acknowledged entry is hidden. So a writer reads
 its base after its reservation, and the highest number after its write. One of the two then sees the other, and A applies its changes again. Without the last read,
-`TestConcurrentUpdatesLoseNoFile` loses a file. The voters needed no change. A plain `put --name` has no such read, so an update only waits 2 s for its reservation.
+`TestConcurrentUpdatesLoseNoFile` loses a file. The voters needed no change.
+
+**Plain publications (F810).** At first an update only waited 2 s for the reservation of a plain `put --name`. One that stalled for longer was acknowledged
+and yet hidden, by an update of the edition before it. No wait can prevent that, so the publication has to find out after its write.
+
+| Option | Outcome |
+|---|---|
+| Repeat the publication whenever a higher number exists | Rejected: concurrent plain publications would replace each other again and again |
+| Name the base in the entry, or let voters refuse a late entry | Rejected: running voters of a5fea08 can do neither |
+| An update that skips numbers first raises a fence, which is a reservation of a derived name | Chosen. The publication reads the fence only if the name has a higher number, and repeats itself only if the fence covers its own |
+
+The added read overlaps the save of the entry's chunk. In `TestMeasureCatalog` (100 ms, 3% loss, one run each), the median publication took 939 ms instead of 883, and a second edition 902 instead of 844.
+Both sides can see each other, so an operation can appear in two editions. The last of them counts, and precedes its acknowledgement. A publisher that runs a5fea08 reads no fence.
+`TestHistoriesWithStallsAndCrashesAreSerial` stalls and crashes three writers at each request, and requires a serial order for the final edition.
 
 **Names that collide.** Comparing a new name with a flat directory of a million would download 35 MB. The search instead tries the spellings of one character after
 another, and follows only prefixes that the directory has.

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/control"
@@ -156,8 +158,23 @@ func (b Remote) WriteCatalogEntry(ctx context.Context, write catalog.Write) erro
 			return err
 		}
 	}
-	_, err := callCatalog[any](ctx, b, methodCatalogWrite, write)
-	return err
+	calls, ctx := errgroup.WithContext(ctx)
+	if write.OnStatementStored != nil && write.Statement != nil {
+		statementWrite := catalog.Write{Statement: write.Statement}
+		write.Statement = nil
+		calls.Go(func() error {
+			_, err := callCatalog[any](ctx, b, methodCatalogWrite, statementWrite)
+			if err == nil {
+				write.OnStatementStored()
+			}
+			return err
+		})
+	}
+	calls.Go(func() error {
+		_, err := callCatalog[any](ctx, b, methodCatalogWrite, write)
+		return err
+	})
+	return calls.Wait()
 }
 
 func (b Remote) PublishTakedowns(ctx context.Context, subject takedown.Hash, statements []takedown.Signed) (takedown.Active, error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/download"
@@ -105,8 +106,10 @@ func (c Client) recordEdition(ctx context.Context, p Publication, entry *Entry) 
 		return err
 	}
 	if head.isRepeatedBy(*entry) {
-		*entry = head.Current
-		return c.writeEntry(ctx, p, head.Statement, p.waitUntilSaved)
+		if err := c.writeEdition(ctx, p, head.Current, head.Statement, p.waitUntilSaved); !errors.Is(err, errEditionConflict) {
+			*entry = head.Current
+			return err
+		}
 	}
 	grant := Grant{LastEdition: head.LastEdition}
 	reserveEdition := func() (err error) {
@@ -124,7 +127,7 @@ func (c Client) recordEdition(ctx context.Context, p Publication, entry *Entry) 
 		}
 		// The first number can be stale. From the second conflict on, a random step separates the writers.
 		entry.Edition = max(grant.LastEdition, entry.Edition) + 1 + rand.Uint64N(1<<max(attempt-1, 0))
-		err = c.writeEntry(ctx, p, entry.sign(magicEntry2, c.Network, p.Publisher), reserveEdition)
+		err = c.writeEdition(ctx, p, *entry, entry.sign(magicEntry2, c.Network, p.Publisher), reserveEdition)
 		if !errors.Is(err, errEditionConflict) {
 			break
 		}
@@ -145,16 +148,38 @@ func (c Client) reserveEdition(ctx context.Context, publisher *identity.Publishe
 	return c.Backend.ReserveEdition(ctx, reservation.sign(magicReservation, c.Network, publisher))
 }
 
-// writeEntry also repeats the write of a stored entry, whose writer may have been interrupted. A rebuild has
-// completed the write of its own statements.
-func (c Client) writeEntry(ctx context.Context, p Publication, statement []byte, waitUntilReady func() error) error {
-	write, err := c.buildWrite(p.Publisher, statement)
+// writeEdition is writeEntry for the statement of entry. It returns errEditionConflict if an update may hide that.
+func (c Client) writeEdition(ctx context.Context, p Publication, entry Entry, statement []byte, waitUntilReady func() error) error {
+	write, err := c.buildEntryWrite(p.Publisher, statement, waitUntilReady)
 	if err != nil {
 		return err
 	}
-	if string(statement[:magicSize]) == magicEntry2 {
+	isFenced := sync.OnceValues(func() (bool, error) { return c.isFenced(ctx, entry) })
+	write.OnStatementStored = func() { _, _ = isFenced() } // The result is read below.
+	if err := c.Backend.WriteCatalogEntry(ctx, write); err != nil {
+		return err
+	}
+	if mayBeHidden, err := isFenced(); err != nil || !mayBeHidden {
+		return err
+	}
+	return errEditionConflict
+}
+
+// writeEntry also repeats the write of a stored entry, whose writer may have been interrupted.
+func (c Client) writeEntry(ctx context.Context, p Publication, statement []byte, waitUntilReady func() error) error {
+	write, err := c.buildEntryWrite(p.Publisher, statement, waitUntilReady)
+	if err != nil {
+		return err
+	}
+	return c.Backend.WriteCatalogEntry(ctx, write)
+}
+
+// buildEntryWrite leaves out a statement of a rebuild, which has completed that write.
+func (c Client) buildEntryWrite(publisher *identity.Publisher, statement []byte, waitUntilReady func() error) (Write, error) {
+	write, err := c.buildWrite(publisher, statement)
+	if err == nil && string(statement[:magicSize]) == magicEntry2 {
 		write.Statement = statement
 	}
 	write.WaitUntilReady = waitUntilReady
-	return c.Backend.WriteCatalogEntry(ctx, write)
+	return write, err
 }

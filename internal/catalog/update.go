@@ -44,6 +44,7 @@ func (c Client) ReadLatest(ctx context.Context, publisher, name string) (Entry, 
 //
 // A writer reserves a number and then reads its base; it writes its entry and then reads the highest number. So
 // either the next writer finds the entry, or this one finds that writer's reservation, and makes another attempt.
+// A plain publication learns of an update from the fence.
 func (c Client) Update(ctx context.Context, publisher *identity.Publisher, name string, revise func(base Entry) (Revision, error)) (Entry, error) {
 	template, err := NewEntry(publisher, name)
 	if err != nil {
@@ -154,8 +155,12 @@ func (u *nameUpdate) publishRevision(ctx context.Context, head Head, revision Re
 	if grant, err := u.reserveEdition(ctx, u.publication.Publisher, entry); err != nil || !grant.IsGranted {
 		return false, err
 	}
+	if err := u.raiseFence(ctx, u.publication.Publisher, entry, head.Current.Edition); err != nil {
+		return false, err
+	}
+	// After a cutoff, the base can be below the numbers that the fence covers.
 	reserved, err := u.readOwnHead(ctx)
-	if err != nil || reserved.LastEdition != entry.Edition {
+	if err != nil || reserved.LastEdition != entry.Edition || reserved.Current.Edition < head.Current.Edition {
 		return false, err
 	}
 	u.grantCount++

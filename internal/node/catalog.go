@@ -119,6 +119,9 @@ func (n *Node) WriteCatalogEntry(ctx context.Context, write catalog.Write) error
 		if err := n.voters.WriteStatements(ctx, [][]byte{write.Statement}); err != nil {
 			return newVoterError(ctx, upload.Result{}, err)
 		}
+		if write.OnStatementStored != nil {
+			write.OnStatementStored()
+		}
 		return nil
 	})
 	if write.Chunk == nil {
