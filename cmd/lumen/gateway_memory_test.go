@@ -25,8 +25,10 @@ func TestGatewayRuntimeLimitIsBelowTwiceItsMemory(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	if clientLimit := (&gatewayCommand{Memory: 256 << 20}).computeLimits().clientMemory; clientLimit != 256<<20 {
-		t.Errorf("the client gets %d bytes of 256 MiB", clientLimit)
+	for memory, minClientLimit := range map[byteSize]int64{128 << 20: 110 << 20, 256 << 20: 256 << 20} {
+		if clientLimit := (&gatewayCommand{Memory: memory}).computeLimits().clientMemory; clientLimit < minClientLimit || clientLimit > int64(memory) {
+			t.Errorf("the client gets %d of %d bytes, expected at least %d", clientLimit, int64(memory), minClientLimit)
+		}
 	}
 }
 

@@ -267,7 +267,7 @@ func simulateLookups(nodeCount, bucketWidth, readerCount int, knowsRoundTrips bo
 }
 
 func TestLookupBeyondTheEntryCapTakesFewHops(t *testing.T) {
-	figures := simulateLookups(2*routing.WideBucketWidth, routing.WideBucketWidth, 2, false)
+	figures := simulateLookups(4*routing.WideBucketWidth, routing.WideBucketWidth, 2, false)
 	if figures.meanRoundTrips > 2.5 || figures.tableSize > routing.WideBucketWidth+500 || figures.tableSize < routing.WideBucketWidth {
 		t.Errorf("figures are %+v, expected at most 2.5 round trips from a table at its cap", figures)
 	}
