@@ -35,6 +35,9 @@ and yet hidden, by an update of the edition before it. No wait can prevent that,
 | An update that skips numbers first raises a fence, which is a reservation of a derived name | Chosen. The publication reads the fence only if the name has a higher number, and repeats itself only if the fence covers its own |
 
 The added read overlaps the save of the entry's chunk. In `TestMeasureCatalog` (100 ms, 3% loss, one run each), the median publication took 939 ms instead of 883, and a second edition 902 instead of 844.
+It also put concurrent plain publications out of phase, and `TestConcurrentWritersGetDistinctEditions` then used up its 16 reservations in 7 of 24 runs, against none before.
+So a publication now backs off for a random time from its second conflict on.
+
 Both sides can see each other, so an operation can appear in two editions. The last of them counts, and precedes its acknowledgement. A publisher that runs a5fea08 reads no fence.
 `TestHistoriesWithStallsAndCrashesAreSerial` stalls and crashes three writers at each request, and requires a serial order for the final edition.
 

@@ -12,11 +12,14 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
 const (
 	// maxReservationCount bounds the editions that one publication tries to reserve.
 	maxReservationCount = 16
+	// maxConflictDelay bounds the random backoff between two of them.
+	maxConflictDelay = 10 * time.Second
 	// maxEditionGap is how far an edition may exceed the one before it, so that a stolen key cannot use up the numbers.
 	maxEditionGap = 1 << 20
 )
@@ -112,9 +115,12 @@ func (c Client) recordEdition(ctx context.Context, p Publication, entry *Entry) 
 		}
 	}
 	grant := Grant{LastEdition: head.LastEdition}
+	var reservationDuration time.Duration
 	reserveEdition := func() (err error) {
 		if err = p.waitUntilSaved(); err == nil {
+			startTime := time.Now()
 			grant, err = c.reserveEdition(ctx, p.Publisher, *entry)
+			reservationDuration = time.Since(startTime)
 		}
 		if err == nil && !grant.IsGranted {
 			return errEditionConflict
@@ -122,6 +128,16 @@ func (c Client) recordEdition(ctx context.Context, p Publication, entry *Entry) 
 		return err
 	}
 	for attempt := range maxReservationCount {
+		// Writers that retry at once can preempt each other in turn, since each exceeds the number that it has just seen.
+		if attempt > 1 {
+			if !rpc.Sleep(ctx, rand.N(1+min(reservationDuration<<min(attempt-1, maxBackoffCount), maxConflictDelay))) {
+				return context.Cause(ctx)
+			}
+			if head, err = c.readHead(ctx, request); err != nil {
+				return err
+			}
+			grant.LastEdition = head.LastEdition
+		}
 		if grant.LastEdition >= maxEdition {
 			return fmt.Errorf("%w: %s/%s has used all edition numbers", ErrInvalidName, entry.Publisher, entry.Name)
 		}
