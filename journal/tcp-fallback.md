@@ -56,6 +56,7 @@ The link carries 45.7 Mbit/s of payload over TCP with that loss, or 17.5 s for t
 | The same with a gain of 1.4, on idle cores | 39.6, 39.5, 39.8 | 1.20 | | **13.9** |
 | The same with 1.8 | 35.2 | 1.33 | 58 | 22.6 |
 | **1.4, and 1.8 while most outstanding bytes are late** | 39.4, 39.5 | 1.20, 1.19 | 47, 45 | 21.4, 23.1 |
+| The same on idle cores | 37.6, 40.0 | 1.28, 1.19 | | 22.5 |
 
 TCP releases everything behind a lost segment at once. The unchanged estimate took those bursts for 80 to 250 Mbit/s, and had up
 to 25 MB outstanding. Ranges became overdue and were repeated through relays, and a fifth of all segments overflowed the queue.
