@@ -155,6 +155,7 @@ func (f *fetch) tick(now time.Time) {
 	for _, x := range slices.Clone(f.exchanges) {
 		if !x.isClosed {
 			x.progressAt = x.progressAt.Add(min(pauseTime, now.Sub(x.progressAt)))
+			x.checkForCrowd(now)
 			x.checkDeadlines(now)
 		}
 	}

@@ -250,6 +250,10 @@ const reviveDelay = time.Second
 // the fetch has stalled. A holder does not list itself, so no route search may be due, and a lookup waits for dead nodes.
 func (l *locator) reviveSources(now time.Time, isStalled bool) {
 	for _, s := range l.sources {
+		if l.isRedialDue(now, s) {
+			s.state = sourceUnconfirmed
+			s.isProbed = false
+		}
 		if s.state != sourceUnreachable {
 			continue
 		}
@@ -262,4 +266,13 @@ func (l *locator) reviveSources(now time.Time, isStalled bool) {
 			s.isListed = true
 		}
 	}
+}
+
+// isRedialDue reports whether a fetch that risks its timeout should try the failed address of s again. A holder whose uplink
+// overflows fails several dials, and would otherwise wait for its turn among the route searches for the dead ones.
+func (l *locator) isRedialDue(now time.Time, s *source) bool {
+	isAlive := func(other *source) bool { return other.state == sourceConfirmed || other.isQueued() }
+	hasFailed := s.state == sourceUnreachable || s.state == sourceUnconfirmed && s.failureCount > 0 && s.rejectionCount == 0
+	isDue := l.demand.clock.risksTimeout() && now.Sub(s.failedAt) > stallThreshold
+	return hasFailed && isDue && s.isListed && !s.isRelayed() && !slices.ContainsFunc(l.sources, isAlive)
 }

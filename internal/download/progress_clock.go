@@ -25,6 +25,8 @@ const (
 	waitForTurnAndLateSource
 	// waitForDownlink counts, and extends the timeout: the responses may be waiting for others that fill the downlink.
 	waitForDownlink
+	// waitForCrowd counts, and extends the timeout: a body is queued at a holder with many other readers.
+	waitForCrowd
 	// waitForSources counts in full.
 	waitForSources
 )
@@ -36,8 +38,8 @@ type progressClock struct {
 	// The fetch has waited for its sources for stallTime since the last block, and for directStallTime since
 	// the last one without a relay.
 	stallTime, directStallTime time.Duration
-	// waitTime is the part of stallTime that counts toward the timeout, and backlogTime its part that extends it.
-	waitTime, backlogTime time.Duration
+	// waitTime is the part of stallTime that counts toward the timeout, and backlogTime and crowdTime its parts that extend it.
+	waitTime, backlogTime, crowdTime time.Duration
 	// idleTime is all the time since the last block. cpuBoundTime and dialTime are the parts that explain a timeout.
 	idleTime, cpuBoundTime, dialTime time.Duration
 }
@@ -70,6 +72,9 @@ func (c *progressClock) addTime(elapsed time.Duration, cause waitCause) {
 	if cause == waitForDownlink || cause == waitForDialAndLateSource {
 		c.backlogTime += elapsed
 	}
+	if cause == waitForCrowd {
+		c.crowdTime += elapsed
+	}
 }
 
 // recordBlock takes the arrival of a missing block.
@@ -92,11 +97,12 @@ func (c *progressClock) restart() {
 func (c *progressClock) restartWait() {
 	c.waitTime = 0
 	c.backlogTime = 0
+	c.crowdTime = 0
 }
 
-// hasExpired bounds the extension by backlogTime, because a source that withholds the chunk looks the same.
+// hasExpired bounds the extension, because a source that withholds the chunk looks the same.
 func (c *progressClock) hasExpired() bool {
-	return c.waitTime-min(c.backlogTime, c.timeout) > c.timeout
+	return c.waitTime-min(c.backlogTime+c.crowdTime, c.timeout) > c.timeout
 }
 
 func (c *progressClock) isStalled() bool { return c.stallTime > min(stallThreshold, c.timeout/4) }

@@ -30,7 +30,7 @@ type source struct {
 	size              int
 	sizeAdoptionCount int
 	hasDelivered      bool
-	// isProbed is set by its first request, and failureCount counts the failures of its route.
+	// isProbed is set by a request and cleared for a redial, and failureCount counts the failures of its route.
 	isProbed     bool
 	failureCount int
 	failedAt     time.Time

@@ -24,3 +24,14 @@ func TestCrashedHoldersDoNotInterruptARelayedOne(t *testing.T) {
 	}
 	m.finishWithin(toDuration(chunk.MaxSize / relayedRate))
 }
+
+func TestHolderIsDialedAgainWhileRouteSearchesAwaitDeadNodes(t *testing.T) {
+	holder := newHolder(100 * megabit)
+	holder.isDown = true
+	m := newModel(t, 50*megabit, append(newNonHolders(3), holder)...)
+	m.routeSearchDelay = time.Minute
+	m.startFetch(m.addChunk(10_000))
+	m.runFor(12 * time.Second)
+	holder.isDown = false
+	m.finishWithin(sessionTimeout + 2*stallThreshold)
+}

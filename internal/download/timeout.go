@@ -21,6 +21,8 @@ func (f *fetch) classifyWait(now time.Time) waitCause {
 		return waitForDialAndLateSource
 	case f.isBehindBacklog(now):
 		return waitForDownlink
+	case f.hasExchange((*exchange).isBehindCrowd):
+		return waitForCrowd
 	}
 	return waitForSources
 }
@@ -47,6 +49,27 @@ func (f *fetch) awaitsBodyFrom(s *source) bool {
 // isBehindBacklog reports whether the responses to f may be waiting for others that fill the downlink.
 func (f *fetch) isBehindBacklog(now time.Time) bool {
 	return f.engine.isDownlinkFull && now.Sub(f.engine.downlink.progressAt) < stallThreshold && f.hasRequestToHolder()
+}
+
+// isBehindCrowd reports whether the body of x is queued at a holder with many other readers. After its uplink has fallen, one
+// packet for each of them can take longer than the timeout.
+func (x *exchange) isBehindCrowd() bool {
+	const minCrowdFlowCount = 8
+	return x.isAdmitted() && x.getOutstandingBytes() > 0 && x.source.path.flowCount >= minCrowdFlowCount
+}
+
+// checkForCrowd runs at each tick. Once the body of x has paused for half of the timeout, it asks the holder for a new load
+// report, since that of the header may predate the crowd. Behind a crowd, x keeps its turn for as long as its fetch lasts.
+func (x *exchange) checkForCrowd(now time.Time) {
+	f, s := x.fetch, x.source
+	if !x.isAdmitted() || now.Sub(s.path.lastSeenAt) <= f.request.Timeout/2 {
+		return
+	}
+	if x.isBehindCrowd() {
+		x.progressAt = now
+	} else if !f.hasExchange(func(other *exchange) bool { return other.source == s && other.size == UnknownSize }) {
+		f.openExchange(now, s, wire.Get{Providers: true})
+	}
 }
 
 // isWaitingForTurn reports whether only this node's other requests keep f from asking a source. That

@@ -69,3 +69,18 @@ func TestWithheldFirstWindowDoesNotBlockOtherHolders(t *testing.T) {
 	m.startFetch(request)
 	m.finishWithin(12 * time.Second)
 }
+
+func TestCrowdAtTheHolderDoublesTheTimeoutOfAnAdmittedRequest(t *testing.T) {
+	for flowCount, expected := range map[uint32]time.Duration{0: DefaultTimeout, 80: 2 * DefaultTimeout} {
+		holder := newHolder(100 * megabit)
+		m := newModel(t, 50*megabit, holder)
+		request := m.addChunk(10_000)
+		holder.withheldKey = request.Key
+		m.startFetch(request)
+		elapsed := m.runFor(time.Second)
+		holder.flowCount = flowCount
+		if elapsed += m.runFor(time.Hour); elapsed < expected || elapsed > expected+time.Second {
+			t.Errorf("with %d other readers the fetch ended after %v, expected %v", flowCount, elapsed, expected)
+		}
+	}
+}
