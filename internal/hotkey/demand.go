@@ -20,6 +20,8 @@ const (
 	capacityMargin = 1.25
 	// A copy costs as many bytes as a reader, so readersPerCopy bounds the overhead of copies.
 	readersPerCopy = 5
+	// A crowd has minCrowdArrivals readers in rateWindow, or minCrowdWaitingCount that wait at once.
+	minCrowdArrivals, minCrowdWaitingCount = 4, 3
 	// maxSourceRate is the most that one source counts for: 8 chunks a second.
 	// A crowd thus never depends on one node's claim, CPU or survival.
 	maxSourceRate = 8 * chunk.MaxSize
@@ -71,6 +73,12 @@ func (d *demand) getRate(now time.Time, size int, waitingCount float64) float64 
 func (d *demand) countAffordableCopies(now time.Time) int {
 	expectedCount := max(d.recentCount.getSum(now, rateWindow)-1, 0) * float64(copyTime/rateWindow)
 	return int((d.readerCount.getSum(now, popularityWindow) + expectedCount) / readersPerCopy)
+}
+
+// isCrowd reports whether the readers delay each other. A single fast reader also congests an uplink, and would
+// lose its repair rows and hedges on every chunk that is merely popular. waitingCount is that of getRate.
+func (d *demand) isCrowd(now time.Time, waitingCount float64) bool {
+	return d.recentCount.getSum(now, rateWindow) >= minCrowdArrivals || waitingCount >= minCrowdWaitingCount
 }
 
 // planCopies is the replication rule. candidateRates are the rates that other nodes can give to the

@@ -69,3 +69,25 @@ func TestFirstCopyNeedsFewerReadersAtAHighArrivalRate(t *testing.T) {
 		}
 	}
 }
+
+func TestPopularChunkIsNoCrowdUntilItsReadersOverlap(t *testing.T) {
+	for name, test := range map[string]struct {
+		interval     time.Duration
+		waitingCount float64
+		isCrowd      bool
+	}{
+		"a reader a second":      {time.Second, 1, false},
+		"twenty a second":        {50 * time.Millisecond, 1, true},
+		"several wait at a time": {time.Second, 5, true},
+	} {
+		var d demand
+		now := time.Unix(1e9, 0)
+		for range 20 {
+			now = now.Add(test.interval)
+			d.addArrival(now, &wire.Get{}, chunk.MaxSize)
+		}
+		if isCrowd := d.isCrowd(now, test.waitingCount); isCrowd != test.isCrowd || d.countAffordableCopies(now) == 0 {
+			t.Errorf("%s: isCrowd is %t with %d affordable copies, expected %t with some", name, isCrowd, d.countAffordableCopies(now), test.isCrowd)
+		}
+	}
+}

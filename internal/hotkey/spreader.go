@@ -24,7 +24,7 @@ const (
 	congestedDelay = 40 * time.Millisecond
 	// saturatingFlowCount readers wait on average for an uplink that is about 90% used.
 	saturatingFlowCount = 8
-	// hotTTL is how long a chunk counts as hot after its readers last congested this node.
+	// hotTTL is how long a chunk counts as hot after a crowd of its readers last congested this node.
 	hotTTL = 5 * time.Second
 	// assumedUplinkRate stands in for a rate that a node has not measured or not stated.
 	assumedUplinkRate = maxSourceRate / 8
@@ -119,7 +119,9 @@ func (s *Spreader) ObserveRead(request *rpc.Request, get *wire.Get, size int, lo
 		s.Announcer.announceInBackground(request, get.Key, s.computeStatedRateLocked(get.Key, size, load, now))
 	}
 	if isCongested(load) && state.countAffordableCopies(now) > 0 {
-		state.hotUntil = now.Add(hotTTL)
+		if state.isCrowd(now, load.FlowCount) {
+			state.hotUntil = now.Add(hotTTL)
+		}
 		s.offerCopiesLocked(request, wire.PushCopy{Key: get.Key, Size: uint32(size)}, state, load)
 	}
 	return now.Before(state.hotUntil)
