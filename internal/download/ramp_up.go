@@ -17,7 +17,7 @@ const (
 	firstWindowShare, maxFirstWindow = 0.04, 2 << 20
 	// The capacity is expected to be earlyRampGain times the peak rate, and lateRampGain times once a rate has been
 	// sustained, since the last step overshoots by that factor.
-	earlyRampGain, lateRampGain = 3, 2
+	earlyRampGain, lateRampGain = 3, 1.5
 )
 
 // burstMeter follows the latest run of packets that arrive faster than a given rate.
