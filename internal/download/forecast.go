@@ -125,6 +125,19 @@ func (f *fetch) estimateSupplyTime(now time.Time, blockCount int, excluded *sour
 	return estimateFinishTime(offers, blockCount)
 }
 
+// getStalledBlocks returns the requested blocks that other sources will probably have to deliver.
+func (f *fetch) getStalledBlocks() (blocks blockSet) {
+	for _, x := range f.exchanges {
+		if x.isStalled() {
+			blocks = blocks.union(x.getBlocks())
+		}
+	}
+	return blocks.intersect(f.assembly.getMissing())
+}
+
+// isStalled reports whether most of the body of x is missing, and late.
+func (x *exchange) isStalled() bool { return x.lagTime > 0 || x.isOverdue && x.needsSample }
+
 // countTimelyBlocks returns how many blocks s can deliver within deadline. Less than a block counts as one
 // unless another source would deliver it sooner, so the fastest never waits.
 func (f *fetch) countTimelyBlocks(now time.Time, s *source, deadline time.Duration) int {
@@ -151,7 +164,7 @@ func (f *fetch) estimateRemainingTime(now time.Time) (remainingTime time.Duratio
 	for _, x := range f.exchanges {
 		switch {
 		case x.expectedBytes == 0:
-		case x.lagTime > 0 || x.isOverdue && x.needsSample:
+		case x.isStalled():
 			doubtfulTime = max(doubtfulTime, x.estimateRemainingTime(now))
 		default:
 			remainingTime = max(remainingTime, x.estimateRemainingTime(now))
@@ -171,6 +184,7 @@ func (f *fetch) estimateRemainingTime(now time.Time) (remainingTime time.Duratio
 // before it, which in an unordered stream are all others.
 func (s *stream) updateForecast(now time.Time) {
 	s.countContenders()
+	defer s.reportStragglers(now)
 	var slowest *fetch
 	var longestTime, secondLongestTime time.Duration
 	for _, f := range s.fetches {

@@ -144,7 +144,7 @@ func (f *fetch) getUnrequested() blockSet {
 // source gets no more than it can deliver until f is due or, if that is too soon, until all sources end together.
 func (f *fetch) planAssignment(now time.Time, unrequested blockSet) (best assignment) {
 	var bestLoad float64
-	deadline := max(f.getDueTime(), f.estimateSupplyTime(now, unrequested.count(), nil))
+	deadline := max(f.getDueTime(), f.estimateSupplyTime(now, unrequested.union(f.getStalledBlocks()).count(), nil))
 	for _, s := range f.sources {
 		isBusy := !s.hasRoom(now) || f.isRampingUp(s) || f.isLagging(s) && slices.ContainsFunc(f.sources, f.isDependable)
 		if !f.canServe(s) || isBusy {

@@ -29,6 +29,9 @@ type supply struct {
 	roundTrip time.Duration
 	// directRate is the sum of their rates, in bytes per second.
 	directRate float64
+	// remainingTime is the forecast of the last tick, and onTimeAt the last tick at which parity would not have been faster.
+	remainingTime time.Duration
+	onTimeAt      time.Time
 }
 
 const (

@@ -13,6 +13,9 @@ const (
 	// parityLeadTime is how long before the end of its group a late chunk's parity is fetched. Earlier, parity
 	// would take the downlink from chunks that are on time, and the chunk's holders might still catch up.
 	parityLeadTime = time.Second
+	// With up to maxExcessErasures more late members than parity chunks, the parity replaces the slowest of them. More show an
+	// overload, to which it would add.
+	maxExcessErasures = 2
 	// parityPieceSize is the unit in which a prefetch is canceled as the chunk's holders advance.
 	parityPieceSize = 32 * chunk.BlockSize
 )
@@ -52,4 +55,13 @@ func (p *parityPrefetch) releaseOutside(kept Extent) {
 		}
 		return isOutside
 	})
+}
+
+// countPrefetchedRows returns how many of the group's parityCount chunks to fetch now.
+func (s groupState) countPrefetchedRows(parityCount int) int {
+	erasureCount := s.lateCount + s.missingCount
+	if s.expectsMember || s.onTimeDelay > parityLeadTime || erasureCount > parityCount+maxExcessErasures {
+		return 0
+	}
+	return min(erasureCount, parityCount)
 }

@@ -199,11 +199,7 @@ func (c *recovery) reconstruct(ctx context.Context, group parity.Group, index in
 		prefetch := parityPrefetch{resolver: c.resolver, group: group, streamID: r.streamID}
 		defer prefetch.releaseOutside(Extent{})
 		err := c.output.waitForGroup(ctx, group, func(state groupState) {
-			rowCount := state.lateCount + state.missingCount
-			if state.expectsMember || state.onTimeDelay > parityLeadTime || rowCount > len(group.Parity) {
-				rowCount = 0
-			}
-			prefetch.update(ctx, c.findRequiredExtent(), rowCount)
+			prefetch.update(ctx, c.findRequiredExtent(), state.countPrefetchedRows(len(group.Parity)))
 		})
 		if err != nil {
 			return nil, err
