@@ -25,7 +25,7 @@ const (
 	waitForTurnAndLateSource
 	// waitForDownlink counts, and extends the timeout: the responses may be waiting for others that fill the downlink.
 	waitForDownlink
-	// waitForCrowd counts, and extends the timeout: a body is queued at a holder with many other readers.
+	// waitForCrowd counts, and extends the timeout: the fetch awaits its turn at a holder with many other readers.
 	waitForCrowd
 	// waitForSources counts in full.
 	waitForSources

@@ -21,7 +21,7 @@ func (f *fetch) classifyWait(now time.Time) waitCause {
 		return waitForDialAndLateSource
 	case f.isBehindBacklog(now):
 		return waitForDownlink
-	case f.hasExchange((*exchange).isBehindCrowd):
+	case slices.ContainsFunc(f.sources, (*source).isServingCrowd):
 		return waitForCrowd
 	}
 	return waitForSources
@@ -51,11 +51,12 @@ func (f *fetch) isBehindBacklog(now time.Time) bool {
 	return f.engine.isDownlinkFull && now.Sub(f.engine.downlink.progressAt) < stallThreshold && f.hasRequestToHolder()
 }
 
-// isBehindCrowd reports whether the body of x is queued at a holder with many other readers. After its uplink has fallen, one
-// packet for each of them can take longer than the timeout.
-func (x *exchange) isBehindCrowd() bool {
+// isServingCrowd reports whether the fetch waits, with an open request or in the queue, at a holder that has many other readers.
+// After its uplink has fallen, one packet for each of them can take longer than the timeout, and nobody finishes meanwhile.
+func (s *source) isServingCrowd() bool {
 	const minCrowdFlowCount = 8
-	return x.isAdmitted() && x.getOutstandingBytes() > 0 && x.source.path.flowCount >= minCrowdFlowCount
+	isAwaited := s.isQueued() || s.state == sourceConfirmed && (s.openCount > 0 || s.rejectionCount == 0)
+	return isAwaited && s.path.flowCount >= minCrowdFlowCount
 }
 
 // checkForCrowd runs at each tick. Once the body of x has paused for half of the timeout, it asks the holder for a new load
@@ -65,7 +66,7 @@ func (x *exchange) checkForCrowd(now time.Time) {
 	if !x.isAdmitted() || now.Sub(s.path.lastSeenAt) <= f.request.Timeout/2 {
 		return
 	}
-	if x.isBehindCrowd() {
+	if s.isServingCrowd() {
 		x.progressAt = now
 	} else if !f.hasExchange(func(other *exchange) bool { return other.source == s && other.size == UnknownSize }) {
 		f.openExchange(now, s, wire.Get{Providers: true})

@@ -15,9 +15,7 @@ const (
 	maxRotationWait      = 2 * time.Second
 	// A reader that has waited for starvationWait gets a turn of one packet, which it counts as progress. A rotation
 	// of whole segments can outlast its timeout after the uplink has fallen.
-	// Meanwhile the rotation gets starvedRotationShare of the bytes, and control traffic yields sooner.
-	starvationWait       = 8 * time.Second
-	starvedRotationShare = 0.85
+	starvationWait = 8 * time.Second
 	// maxScannedParts bounds the work of finding a session's most urgent body.
 	maxScannedParts = 16
 )
@@ -36,9 +34,7 @@ type readFlow struct {
 // changes owedBytes, the rotation's credit. flows is not empty, and sorted by descending waitTime.
 func chooseReader(flows []readFlow, owedBytes float64) (chosen int, owedPerByte float64) {
 	share := rotationShare
-	if flows[0].waitTime >= starvationWait {
-		share = starvedRotationShare
-	} else if flows[0].waitTime > maxRotationWait {
+	if flows[0].waitTime > maxRotationWait {
 		share = overdueRotationShare
 	}
 	if owedBytes > 0 {
@@ -61,8 +57,6 @@ type readQueue struct {
 	owedBytes, owedPerByte float64
 	// turnLeft is what the first ready session may still send in its turn, in body bytes.
 	turnLeft int
-	// isStarving is set if a flow had waited for starvationWait when the latest turn began.
-	isStarving bool
 	// flows is scratch memory.
 	flows []readFlow
 	// flowCount averages the number of ready sessions.
@@ -126,9 +120,8 @@ func (e *Endpoint) beginReadTurn(burstSize int) {
 	}
 	chosen, owedPerByte := chooseReader(q.flows, q.owedBytes)
 	q.owedPerByte = owedPerByte
-	q.isStarving = q.flows[0].waitTime >= starvationWait
 	ready.moveToFront(chosen)
-	if part := ready.getFront().getFrontPart(ClassRead); part != nil && len(part.lost) == 0 && !q.isStarving {
+	if part := ready.getFront().getFrontPart(ClassRead); part != nil && len(part.lost) == 0 && q.flows[chosen].waitTime < starvationWait {
 		end := (part.next/SegmentSize + max(burstSize/SegmentSize, 1)) * SegmentSize
 		q.turnLeft = min(end, len(part.data)) - part.next
 	}

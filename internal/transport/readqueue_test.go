@@ -104,19 +104,3 @@ func TestClosedSessionsDoNotUseTheReadsShareDuringAControlBacklog(t *testing.T) 
 		}
 	})
 }
-
-func TestStarvingReadersGetMostTurns(t *testing.T) {
-	const turnCount = 100
-	flows := []readFlow{{remainingBytes: 2, waitTime: starvationWait}, {remainingBytes: 1, hasLoss: true}}
-	owedBytes, rotationCount := 0.0, 0
-	for range turnCount {
-		index, owedPerByte := chooseReader(flows, owedBytes)
-		owedBytes += owedPerByte * maxDatagramSize
-		if index == 0 {
-			rotationCount++
-		}
-	}
-	if rotationCount < turnCount*3/4 || rotationCount == turnCount {
-		t.Errorf("the rotation got %d of %d turns, expected most but not all", rotationCount, turnCount)
-	}
-}

@@ -8,8 +8,7 @@ const (
 	controlLead = 25 * time.Millisecond
 	// After maxControlStreak bytes of control traffic, a waiting read sends one packet. A crowd's handshakes
 	// and rejections would otherwise keep a holder from sending the copy that ends them.
-	// While readers starve, it does so after starvedControlStreak bytes.
-	maxControlStreak, starvedControlStreak = 3 * baseDatagramSize, baseDatagramSize
+	maxControlStreak = 3 * baseDatagramSize
 	// maxBytesPerPass lets the reader run between the passes of a sender that is short of CPU.
 	maxBytesPerPass = 512 << 10
 )
@@ -186,11 +185,7 @@ func (e *Endpoint) sendControlTurn(limit int) int {
 		return sentBytes
 	}
 	q.controlStreak += sentBytes
-	maxStreak := maxControlStreak
-	if q.reads.isStarving {
-		maxStreak = starvedControlStreak
-	}
-	if q.controlStreak < maxStreak {
+	if q.controlStreak < maxControlStreak {
 		return sentBytes
 	}
 	q.controlStreak = 0
