@@ -11,6 +11,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [read-order](read-order.md): holders serve the shortest download first, with a rotation for the rest.
 - [read-tail](read-tail.md): where the slowest downloads lost their time.
 - [finishing-together](finishing-together.md): dividing ranges by their predicted finishing time, and ready queues for thousands of streams.
+- [popular-chunks-and-stragglers](popular-chunks-and-stragglers.md): when a chunk is hot or late, a relay beside crashed holders, and a crowd that a holder admitted too early.
 - [read-timeouts](read-timeouts.md): timeouts while a holder was up.
 - [dial-budget](dial-budget.md): how many new peers a reader behind NAT may dial.
 - [tcp-fallback](tcp-fallback.md): reading and writing where UDP is blocked.

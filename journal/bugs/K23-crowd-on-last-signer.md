@@ -25,3 +25,5 @@ Known from the run on 20,000 nodes. An independent tester (a model) showed it on
 **Open.** Of 120 readers, which need the holder for about 36 s, 68 to 97 time out. `TestCrowdThatOutlastsItsTimeoutIsServedByTheLastSigner` is expected to fail.
 
 **Fixed since.** The holder queues its callers, and their advance is progress ([read-timeouts.md](../read-timeouts.md#progress-before-the-first-block-k23)). That test now asserts that all 120 succeed.
+
+**A late reaction.** That test still failed in 1 run of 60, when the holder noticed its fall late. A reported crowd now extends the timeout ([the journal](../popular-chunks-and-stragglers.md#a-crowd-before-the-holder-has-noticed-k23)).
