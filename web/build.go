@@ -89,7 +89,7 @@ func buildPage() (map[string][]byte, error) {
 		return nil, err
 	}
 	result := api.Build(api.BuildOptions{
-		EntryPoints: []string{"src/index.html", "src/style.css", "src/page/main.ts", "src/workers/worker.ts", "src/workers/service-worker.ts"},
+		EntryPoints: []string{"src/index.html", "src/style.css", "src/page/main.ts", "src/workers/worker.ts", "src/workers/channel-worker.ts", "src/workers/service-worker.ts"},
 		EntryNames:  "[name]", Outdir: "bundle", Loader: map[string]api.Loader{".html": api.LoaderCopy},
 		Alias:  map[string]string{"wasm_exec": filepath.Join(strings.TrimSpace(string(goRoot)), "lib", "wasm", "wasm_exec.js")},
 		Define: map[string]string{"BUILD_ID": `"` + buildIDPlaceholder + `"`},

@@ -1,4 +1,4 @@
-// The messages between the page, the client's worker and the service worker.
+// The messages between the page, the client's worker, the worker of the data channels and the service worker.
 // The types of requests and answers are those of internal/browser.
 
 export interface ClientRequest {
@@ -66,8 +66,12 @@ export interface Message {
   failure?: Failure;
 }
 
-export type PageToWorker =
-  | { kind: "request"; request: ClientRequest; output: WritableStream<Message> }
+/** The first message to either worker has its port to the other. */
+export type PageToClient =
+  { kind: "port"; port: MessagePort } | { kind: "request"; request: ClientRequest; output: WritableStream<Message> };
+
+export type PageToChannels =
+  | { kind: "port"; port: MessagePort }
   | { kind: "channel"; id: number; channel: RTCDataChannel }
   | { kind: "disconnect"; id: number; reason: string };
 
@@ -77,6 +81,19 @@ export type WorkerToPage =
   | { kind: "dial"; id: number; answer: string }
   | { kind: "close"; id: number }
   | { kind: "status"; openCount: number };
+
+export type ClientToChannels =
+  | { kind: "dial"; id: number; answer: string }
+  | { kind: "send"; datagrams: [id: number, datagram: Bytes][] }
+  | { kind: "close"; id: number };
+
+export type ChannelsToClient =
+  { kind: "open"; id: number } | { kind: "close"; id: number; reason: string } | { kind: "batch"; batch: Bytes };
+
+/** Returns milliseconds by a clock that all workers share. */
+export function getSharedTime(): number {
+  return performance.timeOrigin + performance.now();
+}
 
 /** The service worker answers URLs of the form CONTENT_PREFIX/PAGE_ID/FILE_NAME?link=&type=. */
 export const CONTENT_PREFIX = "content";

@@ -1,7 +1,7 @@
 // The page's side of the worker that runs the Go client.
 
-import type { Bytes, ClientRequest, Content, Message, WorkerToPage } from "../protocol.js";
-import { createWebRtcError, Dialer, type PostToWorker } from "./dialer.js";
+import type { Bytes, ClientRequest, Content, Message, PageToClient, WorkerToPage } from "../protocol.js";
+import { createWebRtcError, Dialer } from "./dialer.js";
 import { ClientError } from "./failure.js";
 
 /** The messages of one request. The worker produces them only as fast as they are read. */
@@ -54,20 +54,24 @@ export interface ReadOptions {
 }
 
 /** Returns once the Go client runs. A later crash aborts crash. */
-async function startWorker(crash: AbortController, onStatus: (openCount: number) => void): Promise<PostToWorker> {
+async function startWorkers(crash: AbortController, onStatus: (openCount: number) => void): Promise<Worker> {
   if (location.protocol === "file:") {
     throw new ClientError({ cause: "This page does not work as a local file.", nextStep: "Serve its directory with any web server." });
   }
   const worker = new Worker(`worker.js?${BUILD_ID}`);
-  const post: PostToWorker = (message, transfer) => worker.postMessage(message, transfer);
-  const dialer = Dialer.create(post);
+  const channelWorker = new Worker(`channel-worker.js?${BUILD_ID}`);
+  const { port1, port2 } = new MessageChannel();
+  worker.postMessage({ kind: "port", port: port1 }, [port1]);
+  channelWorker.postMessage({ kind: "port", port: port2 }, [port2]);
+  const dialer = Dialer.create((message, transfer) => channelWorker.postMessage(message, transfer));
   const started = new Promise<void>((resolve, reject) => {
     crash.signal.onabort = () => {
       worker.terminate();
+      channelWorker.terminate();
       reject(crash.signal.reason);
     };
-    worker.onerror = ({ message }) => crash.abort(new Error(message ?? "worker.js could not be loaded"));
-    worker.onmessage = async ({ data: message }: MessageEvent<WorkerToPage>) => {
+    worker.onerror = channelWorker.onerror = ({ message }) => crash.abort(new Error(message ?? "a worker could not be loaded"));
+    worker.onmessage = channelWorker.onmessage = async ({ data: message }: MessageEvent<WorkerToPage>) => {
       switch (message.kind) {
         case "ready":
           return message.hasDataChannels ? resolve() : reject(createWebRtcError("Workers have no RTCDataChannel."));
@@ -83,25 +87,25 @@ async function startWorker(crash: AbortController, onStatus: (openCount: number)
     };
   });
   await Promise.all([dialer, started]);
-  return post;
+  return worker;
 }
 
 export class Client {
   /** Aborts every request when the worker stops. */
   readonly #crash = new AbortController();
-  readonly #post: Promise<PostToWorker>;
+  readonly #worker: Promise<Worker>;
 
   constructor(onStatus: (openCount: number) => void) {
-    this.#post = startWorker(this.#crash, onStatus);
-    this.#post.catch((error: unknown) => this.#crash.abort(error));
+    this.#worker = startWorkers(this.#crash, onStatus);
+    this.#worker.catch((error: unknown) => this.#crash.abort(error));
   }
 
   async request(request: ClientRequest, callerSignal: AbortSignal): Promise<Answer> {
-    const post = await this.#post;
+    const worker = await this.#worker;
     const signal = AbortSignal.any([callerSignal, this.#crash.signal]);
     signal.throwIfAborted();
     const { readable, writable } = new TransformStream<Message, Message>();
-    post({ kind: "request", request, output: writable }, [writable]);
+    worker.postMessage({ kind: "request", request, output: writable } satisfies PageToClient, [writable]);
     return new Answer(readable, signal);
   }
 

@@ -1,6 +1,6 @@
 // Opens the WebRTC connections, which only a page can do, and hands their data channels to the worker.
 
-import type { PageToWorker } from "../protocol.js";
+import type { PageToChannels } from "../protocol.js";
 import { ClientError } from "./failure.js";
 
 const COLLECTION_TRIGGER_SIZE = 128 << 20;
@@ -8,7 +8,7 @@ const COLLECTION_DELAY = 20;
 const MAX_CREATE_ATTEMPTS = 50;
 const CHANNEL_OPTIONS: RTCDataChannelInit = { negotiated: true, id: 0, ordered: false, maxRetransmits: 0 };
 
-export type PostToWorker = (message: PageToWorker, transfer: Transferable[]) => void;
+type PostToWorker = (message: PageToChannels, transfer: Transferable[]) => void;
 
 export function createWebRtcError(detail: string): ClientError {
   const nextStep = "Allow WebRTC in its settings and extensions, update it, or use a gateway or the lumen command.";

@@ -1,6 +1,6 @@
 // The data channels of the carriers. internal/browser/wasm/dialer.go is the other side.
 
-import type { Bytes } from "../protocol.js";
+import { type Bytes, getSharedTime } from "../protocol.js";
 
 /** A call into Go costs as much as several datagrams, so those of this many milliseconds share one. */
 const BATCH_DELAY = 2;
@@ -14,7 +14,7 @@ const MAX_BUFFERED_AMOUNT = 64 << 10;
 export interface ChannelListener {
   onOpen(id: number): void;
   onClose(id: number, reason: string): void;
-  onBatch(batch: Bytes, now: number): void;
+  onBatch(batch: Bytes): void;
 }
 
 export class Channels {
@@ -79,17 +79,17 @@ export class Channels {
       setTimeout(() => this.#flush(), BATCH_DELAY);
     }
     this.#view.setUint32(offset, id);
-    this.#view.setFloat64(offset + 4, performance.now());
+    this.#view.setFloat64(offset + 4, getSharedTime());
     this.#view.setUint16(offset + 12, datagram.length);
     this.#batch.set(datagram, offset + RECORD_HEADER_SIZE);
     this.#batchLength += RECORD_HEADER_SIZE + datagram.length;
   }
 
   #flush(): void {
-    const batch = this.#batch.subarray(0, this.#batchLength);
+    const batch = this.#batch.slice(0, this.#batchLength);
     this.#batchLength = 0;
     if (batch.length > 0) {
-      this.#listener.onBatch(batch, performance.now());
+      this.#listener.onBatch(batch);
     }
   }
 }

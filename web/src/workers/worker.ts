@@ -1,8 +1,16 @@
 // Runs the Go client. internal/browser/wasm is the other side.
 
 import "wasm_exec";
-import type { Bytes, ClientRequest, Message, PageToWorker, WorkerToPage } from "../protocol.js";
-import { type ChannelListener, Channels } from "./channels.js";
+import {
+  type Bytes,
+  type ChannelsToClient,
+  type ClientRequest,
+  type ClientToChannels,
+  getSharedTime,
+  type Message,
+  type PageToClient,
+  type WorkerToPage,
+} from "../protocol.js";
 
 declare const self: DedicatedWorkerGlobalScope;
 
@@ -10,7 +18,10 @@ declare const self: DedicatedWorkerGlobalScope;
 const MODULE_FILE = "client.bin";
 const NETWORK_FILE = "network.txt";
 
-interface GoClient extends ChannelListener {
+interface GoClient {
+  onOpen(id: number): void;
+  onClose(id: number, reason: string): void;
+  onBatch(batch: Bytes, now: number): void;
   /** Starts to answer a request in JSON, and returns a function that cancels it. */
   serve(request: string, output: GoOutput): () => void;
 }
@@ -58,37 +69,40 @@ function serveRequest(client: GoClient, request: ClientRequest, output: Writable
 }
 
 /** Returns the functions that the Go client calls to dial. */
-function connectClient(client: GoClient) {
-  const postStatus = () => postToPage({ kind: "status", openCount: channels.countOpen() });
-  const channels: Channels = new Channels({
-    ...client,
-    onOpen(id) {
-      client.onOpen(id);
-      postStatus();
-    },
-  });
-  self.onmessage = ({ data: message }: MessageEvent<PageToWorker>) => {
-    switch (message.kind) {
-      case "request":
-        return serveRequest(client, message.request, message.output);
-      case "channel":
-        return channels.add(message.id, message.channel);
-      case "disconnect":
-        return client.onClose(message.id, message.reason);
+function connectClient(client: GoClient, channelPort: MessagePort) {
+  self.onmessage = ({ data: message }: MessageEvent<PageToClient>) => {
+    if (message.kind === "request") {
+      serveRequest(client, message.request, message.output);
     }
   };
+  channelPort.onmessage = ({ data: message }: MessageEvent<ChannelsToClient>) => {
+    switch (message.kind) {
+      case "open":
+        return client.onOpen(message.id);
+      case "close":
+        return client.onClose(message.id, message.reason);
+      case "batch":
+        return client.onBatch(message.batch, getSharedTime());
+    }
+  };
+  const postToChannels = (message: ClientToChannels) => channelPort.postMessage(message);
+  const datagrams: [number, Bytes][] = [];
   return {
-    dial(id: number, answer: string) {
-      channels.reserve(id);
-      postToPage({ kind: "dial", id, answer });
-    },
-    send: (id: number, buffer: Bytes, length: number) => channels.send(id, buffer.subarray(0, length)),
-    close(id: number) {
-      channels.remove(id);
-      postToPage({ kind: "close", id });
-      postStatus();
+    dial: (id: number, answer: string) => postToChannels({ kind: "dial", id, answer }),
+    close: (id: number) => postToChannels({ kind: "close", id }),
+    send(id: number, buffer: Bytes, length: number) {
+      if (datagrams.length === 0) {
+        queueMicrotask(() => postToChannels({ kind: "send", datagrams: datagrams.splice(0) }));
+      }
+      datagrams.push([id, buffer.slice(0, length)]);
     },
   };
+}
+
+function receiveChannelPort(): Promise<MessagePort> {
+  return new Promise((resolve) => {
+    self.onmessage = ({ data: message }: MessageEvent<PageToClient>) => message.kind === "port" && resolve(message.port);
+  });
 }
 
 function reportCrash(cause: string, nextStep: string, detail: string): void {
@@ -97,14 +111,15 @@ function reportCrash(cause: string, nextStep: string, detail: string): void {
 
 async function runClient(): Promise<void> {
   const go = new Go();
-  const [instance, network] = await Promise.all([
+  const [channelPort, instance, network] = await Promise.all([
+    receiveChannelPort(),
     instantiateModule(go),
     fetchFile(NETWORK_FILE, "no-cache").then((response) => response.text()),
   ]);
   let detail = "";
   const lumenHost = {
     network,
-    connect: connectClient,
+    connect: (client: GoClient) => connectClient(client, channelPort),
     reportReady: () => postToPage({ kind: "ready", hasDataChannels: "RTCDataChannel" in self }),
     reportError(text: string) {
       detail = text;
