@@ -31,7 +31,7 @@ type storageServices struct {
 
 func (n *Node) createStorageServices() {
 	n.revocationGate = rpc.NewGate(maxRevocationBytes, identity.MaxUnpagedSetSize)
-	if n.store != nil {
+	if disk.IsAvailable && n.store != nil {
 		rpc.Handle(n.endpoint, n.handleMergeRevocations)
 		n.serveSurveys()
 		n.addWorker(n.rewriteDamagedReplicas)
@@ -53,7 +53,7 @@ func (n *Node) getPath(name string) string { return filepath.Join(n.config.DataD
 func (n *Node) openStorage() (key identity.KeyPair, err error) {
 	config := &n.config
 	n.authorizer = identity.NewAuthorizer(config.Network)
-	if config.DataDirectory != "" {
+	if disk.IsAvailable && config.DataDirectory != "" {
 		if err := n.openTables(); err != nil {
 			return key, err
 		}
