@@ -44,6 +44,22 @@ They need URLs, so a service worker pipes ranges from the page. It has no state:
 Closed connections count until they are collected. The dialer allocates 128 MB when the constructor throws, and tries again. Without that allocation the test times out.
 In a second experiment 475 connections stayed open and the client went through more than 50 of its own, so nothing retains them, although their channels move to the worker.
 
+## Speed
+
+`web/test/measure.ts` opens a link in a new browser: 100 MB from 120 nodes, at 200 Mbit/s, 100 ms and 3% loss. It includes the first dial, which the
+figures in [carriers](carriers.md#the-reader-in-a-browser) do not.
+
+| Variant | Chromium, Mbit/s | Its send ratio | Firefox, Mbit/s | Its send ratio |
+|---|---|---|---|---|
+| One worker | 100, 99, 102, 110 | 1.53, 1.51, 1.55, 1.51 | 104, 100, 102 | 1.53, 1.52, 1.51 |
+| One worker, inlining everywhere | 106 | 1.52 | | |
+| One worker, half the memory | 102 | 1.48 | | |
+| **The data channels in a second worker** | 108, 109, 100, 107, 105 | 1.41, 1.48, 1.54, 1.36, 1.51 | 105, 117, 108, 122 | 1.38, 1.26, 1.26, 1.34 |
+
+The second worker gives each datagram its own arrival time while Go is busy. At 50 Mbit/s it changed little: 37 Mbit/s in both browsers, against 38 in Chromium and 34 in Firefox.
+The goals of 40 and 120 Mbit/s are missed, and Chromium still exceeds a send ratio of 1.5 in two runs of five. About 1.4 s pass before the first byte, and
+the rest runs at about 40 and 130 Mbit/s. What Chromium's extra bytes are was not determined.
+
 ## Wrong guesses
 
 - Probing the transfer of a data channel with `structuredClone` failed in Firefox, which does transfer it to a worker. The worker now checks that it has the class.
