@@ -55,6 +55,7 @@ figures in [carriers](carriers.md#the-reader-in-a-browser) do not.
 | One worker, inlining everywhere | 106 | 1.52 | | |
 | One worker, half the memory | 102 | 1.48 | | |
 | **The data channels in a second worker** | 108, 109, 100, 107, 105 | 1.41, 1.48, 1.54, 1.36, 1.51 | 105, 117, 108, 122 | 1.38, 1.26, 1.26, 1.34 |
+| That, and half the memory (not kept: no clear gain, and less read-ahead for slow holders) | 105, 102, 108, 99 | 1.39, 1.42, 1.29, 1.50 | 112, 104 | 1.38, 1.42 |
 
 The second worker gives each datagram its own arrival time while Go is busy. At 50 Mbit/s it changed little: 37 Mbit/s in both browsers, against 38 in Chromium and 34 in Firefox.
 The goals of 40 and 120 Mbit/s are missed, and Chromium still exceeds a send ratio of 1.5 in two runs of five. About 1.4 s pass before the first byte, and
