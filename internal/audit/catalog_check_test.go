@@ -14,7 +14,7 @@ import (
 )
 
 func TestCatalogCheckResumesAndNamesFilesAtRisk(t *testing.T) {
-	archivetest.Run(t, 12, map[string]int{"a": 2 << 20}, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithSignersOnly(t, 12, map[string]int{"a": 2 << 20}, func(t *testing.T, a *archivetest.Archive) {
 		const entryCount = 20
 		client := a.NewClient()
 		for index := range entryCount - 1 {

@@ -88,7 +88,7 @@ func TestDestroyedRootsAreReportedAsLost(t *testing.T) {
 }
 
 func TestOfflineHoldersAreAnOutageUntilTheAbsenceTimeout(t *testing.T) {
-	archivetest.RunWithoutRebuild(t, 14, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithSignersOnly(t, 14, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
 		for _, member := range a.Signers[a.CID.Key] {
 			member.SetCutOff(true)
 		}
@@ -135,7 +135,7 @@ func TestFileIsLostOnlyIfOfflineHoldersCannotRestoreIt(t *testing.T) {
 }
 
 func TestPartitionWithoutTheKeepersOfAChunkConfirmsNoLoss(t *testing.T) {
-	archivetest.RunWithoutRebuild(t, 40, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
+	archivetest.RunWithSignersOnly(t, 40, map[string]int{"a": 100}, func(t *testing.T, a *archivetest.Archive) {
 		members := slices.SortedFunc(slices.Values(a.Nodes), func(x, y *nodetest.Member) int {
 			return routing.CompareDistance(identity.NodeID(a.CID.Key), x.Key.Public().ID(), y.Key.Public().ID())
 		})

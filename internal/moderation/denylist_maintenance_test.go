@@ -187,7 +187,7 @@ func TestTreeWhoseHoldersDenyItsRootCanBeRepairedAndTakenDown(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			archivetest.Run(t, 10, map[string]int{"a": 50_000, "b": 50_000}, func(t *testing.T, a *archivetest.Archive) {
+			archivetest.RunWithSignersOnly(t, 10, map[string]int{"a": 50_000, "b": 50_000}, func(t *testing.T, a *archivetest.Archive) {
 				for _, signer := range a.Signers[a.CID.Key] {
 					signer.SetDenylist(func() takedown.Ranges { return takedown.Ranges{takedown.NewRange(a.CID.Key, 0, chunk.MaxSize)} })
 				}

@@ -47,6 +47,13 @@ func RunWithoutRebuild(t *testing.T, nodeCount int, sizes map[string]int, test f
 	runArchive(t, nodeCount, sizes, node.Config{Controls: node.Controls{DisableRebuild: true}}, test)
 }
 
+// RunWithSignersOnly is RunWithoutRebuild for a test that needs the Signers of a chunk to be all of its holders.
+// Otherwise they add optional replicas at any time after the upload.
+func RunWithSignersOnly(t *testing.T, nodeCount int, sizes map[string]int, test func(*testing.T, *Archive)) {
+	config := node.Config{Controls: node.Controls{DisableRebuild: true}, Repair: repair.Config{MaxReplicaCount: lumen.ReplicaCount}}
+	runArchive(t, nodeCount, sizes, config, test)
+}
+
 func runArchive(t *testing.T, nodeCount int, sizes map[string]int, config node.Config, test func(*testing.T, *Archive)) {
 	t.Parallel()
 	config.Repair.AbsenceTimeout, config.Repair.UrgentDelay = 5*time.Minute, 5*time.Minute
