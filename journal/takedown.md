@@ -44,3 +44,9 @@ The risk is one large directory, which can use it all, so the preview states the
 moderator key erase them beyond a revocation.
 
 Polling for digests adds 30 bytes/s each way to an idle node: 1.707 against 1.678 kB/s sent, in one run each of `idle` with 100 nodes for 240 s.
+
+## Editions that share a parity group (F790)
+
+Every edition of an updated tree lists the groups of its base. A takedown read, encoded and uploaded the replacement once for each edition, in no order.
+It now keeps the groups that it has saved, and begins with the edition that it names. With 73 editions and a group of about 24 MB, on a loaded devnet, one
+run each, that took 16 s of CPU instead of 27 s. The rest, about 0.2 s for each edition, does not depend on the size of the group.

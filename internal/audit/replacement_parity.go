@@ -21,12 +21,25 @@ import (
 // ReplaceBlockedParity saves new groups for the chunks of scope whose every group has a shard that
 // blocked withholds. It returns the number of bytes that it saved.
 func ReplaceBlockedParity(ctx context.Context, r *files.Resolver, scope manifest.CID, blocked files.Blocklist, saver ingest.Saver, options ingest.PutOptions) (int64, error) {
-	return replaceBlockedParity(ctx, r, scope, blocked, nil, saver, options)
+	return replaceBlockedParity(ctx, r, scope, blocked, nil, make(savedGroups), saver, options)
+}
+
+// ReplaceSharedParity is ReplaceBlockedParity for each of scopes, in that order. It encodes a group once,
+// however many of them have it, as the editions of an updated tree do.
+func ReplaceSharedParity(ctx context.Context, r *files.Resolver, scopes []manifest.CID, blocked files.Blocklist, saver ingest.Saver, options ingest.PutOptions) (err error) {
+	saved := make(savedGroups)
+	for _, scope := range scopes {
+		if _, scopeErr := replaceBlockedParity(ctx, r, scope, blocked, nil, saved, saver, options); scopeErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", scope, scopeErr))
+		}
+	}
+	return err
 }
 
 // replaceBlockedParity also gives a partial group to each of omittedPacks, which are withheld in part and in no group.
 func replaceBlockedParity(
-	ctx context.Context, r *files.Resolver, scope manifest.CID, blocked files.Blocklist, omittedPacks []parity.Ref, saver ingest.Saver, options ingest.PutOptions,
+	ctx context.Context, r *files.Resolver, scope manifest.CID, blocked files.Blocklist, omittedPacks []parity.Ref,
+	saved savedGroups, saver ingest.Saver, options ingest.PutOptions,
 ) (int64, error) {
 	manifestData, groups, replacements, err := planScope(ctx, r, scope, blocked)
 	for _, pack := range omittedPacks {
@@ -39,7 +52,7 @@ func replaceBlockedParity(
 	}
 	u := ingest.NewParityUpload(ctx, saver, options)
 	if len(replacements) > 0 {
-		_, err = encodeReplacements(r, u, manifestData, replacements, groups)
+		_, err = encodeReplacements(r, u, manifestData, replacements, groups, saved)
 	} else {
 		err = saveAbsentCopies(r, u, scope)
 	}
@@ -160,17 +173,15 @@ func planPartialGroups(groups []parity.Group, blocked files.Blocklist) (replacem
 
 // encodeReplacements saves lists that have the old groups too, so that no list hides a better one. It returns the new groups.
 // Its builders are synchronous, because planScope takes every listed group for protection.
-func encodeReplacements(r *files.Resolver, u ingest.ParityUpload, manifestData []byte, replacements []groupReplacement, oldGroups []parity.Group) ([]parity.Group, error) {
+func encodeReplacements(
+	r *files.Resolver, u ingest.ParityUpload, manifestData []byte, replacements []groupReplacement, oldGroups []parity.Group, saved savedGroups,
+) ([]parity.Group, error) {
 	scope := manifest.CID{Key: chunk.Sum(manifestData), IsManifest: true}
 	var groups []parity.Group
 	var groupErr error
 	for _, replacement := range replacements {
-		encode := encodeGroup
-		if replacement.zeroedRanges != nil {
-			encode = encodePartialGroup
-		}
 		// A member that is lost beyond repair, or a refused chunk, costs no other group its replacement.
-		switch group, err := encode(r, u, scope, replacement); {
+		switch group, err := saved.encodeOnce(r, u, scope, replacement); {
 		case err == nil:
 			groups = append(groups, group)
 		case files.IsUnavailable(err) || errors.Is(err, upload.ErrRefused):
@@ -188,6 +199,26 @@ func encodeReplacements(r *files.Resolver, u ingest.ParityUpload, manifestData [
 		return nil, err
 	}
 	return groups, u.StartListSaves(lists)
+}
+
+// savedGroups has the groups whose chunks are saved, by a hash of the groupReplacement that they fulfill.
+type savedGroups map[chunk.Key]parity.Group
+
+// encodeOnce does not keep a group that lacks a member, because the parity of another scope may reconstruct that.
+func (s savedGroups) encodeOnce(r *files.Resolver, u ingest.ParityUpload, scope manifest.CID, replacement groupReplacement) (parity.Group, error) {
+	key := chunk.Sum(fmt.Append(nil, replacement.members, replacement.parityCount, replacement.zeroedRanges))
+	if group, isSaved := s[key]; isSaved {
+		return group, nil
+	}
+	encode := encodeGroup
+	if replacement.zeroedRanges != nil {
+		encode = encodePartialGroup
+	}
+	group, err := encode(r, u, scope, replacement)
+	if err == nil && len(group.Members) == len(replacement.members) {
+		s[key] = group
+	}
+	return group, err
 }
 
 // encodeGroup leaves out the members that are unavailable.
@@ -250,7 +281,7 @@ func ReplaceUploadedParity(ctx context.Context, r *files.Resolver, uploaded *ing
 	u := ingest.NewParityUpload(ctx, saver, options)
 	for index, scope := range uploaded.Scopes {
 		replacements := planGroups(scope.Groups, blocked)
-		newGroups, err := encodeReplacements(r, u, scope.ManifestData, replacements, scope.Groups)
+		newGroups, err := encodeReplacements(r, u, scope.ManifestData, replacements, scope.Groups, make(savedGroups))
 		u.RecordError(err)
 		uploaded.Scopes[index].Groups = slices.Concat(newGroups, scope.Groups)
 	}

@@ -32,6 +32,17 @@ func (s *scopeSet) addScope(part files.FileRange) {
 	}
 }
 
+// listScopes returns first before the others, if s has it. A name's latest edition then does not wait for its earlier ones.
+func (s *scopeSet) listScopes(first manifest.CID) (scopes []manifest.CID) {
+	for scope := range s.scopes.Range {
+		scopes = append(scopes, scope.(manifest.CID))
+	}
+	if index := slices.Index(scopes, first); index > 0 {
+		scopes[0], scopes[index] = scopes[index], scopes[0]
+	}
+	return scopes
+}
+
 // startParityReplacement gives new parity to the files that share a parity group with the bytes of plan.
 // It returns when that is done, or after parityLeadTime if the rest does not need those bytes.
 // The result has the bytes that the new groups omit.
@@ -51,8 +62,8 @@ func (c *Client) startParityReplacement(ctx context.Context, plan *TakedownPlan,
 	select {
 	case <-done:
 	case <-time.After(parityLeadTime):
-		for scope := range plan.affected.scopes.Range {
-			if audit.DependsOnBlockedParity(running, c.Resolver, scope.(manifest.CID), blocked) {
+		for _, scope := range plan.affected.listScopes(plan.CID) {
+			if audit.DependsOnBlockedParity(running, c.Resolver, scope, blocked) {
 				<-done
 				break
 			}
@@ -134,13 +145,9 @@ func (c *Client) ReplaceParityAfterRevocation(ctx context.Context, publisher *id
 	return c.replaceParity(ctx, c.findAffectedScopes(ctx, remaining, nil), blocked, publisher)
 }
 
-func (c *Client) replaceParity(ctx context.Context, plan *TakedownPlan, blocked files.Blocklist, moderator *identity.Publisher) (err error) {
+func (c *Client) replaceParity(ctx context.Context, plan *TakedownPlan, blocked files.Blocklist, moderator *identity.Publisher) error {
 	options := ingest.PutOptions{Publisher: moderator, Network: c.Network.ID, Memory: c.Memory}
-	for scope := range plan.affected.scopes.Range {
-		if _, scopeErr := audit.ReplaceBlockedParity(ctx, c.Resolver, scope.(manifest.CID), blocked, c.Backend, options); scopeErr != nil {
-			err = errors.Join(err, fmt.Errorf("%s: %w", scope, scopeErr))
-		}
-	}
+	err := audit.ReplaceSharedParity(ctx, c.Resolver, plan.affected.listScopes(plan.CID), blocked, c.Backend, options)
 	err = errors.Join(err, blocked.Err())
 	if plan.isComparisonIncomplete {
 		err = errors.Join(err, errors.New("the entries that the preview did not compare can share these bytes, and need `lumen catalog check --repair`"))
