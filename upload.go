@@ -182,7 +182,7 @@ func (c *Client) put(ctx context.Context, input uploadSource, options PutOptions
 
 // prepareUpload returns a saver and options that keep one upload within the network's space and the publisher's quota.
 func (c *Client) prepareUpload(ctx context.Context, input uploadSource, options PutOptions, uploaded *ingest.UploadedParity) (ingest.Saver, ingest.PutOptions) {
-	saver, limits := ingest.Saver(c.backend), quota.Limits{Network: c.backend}
+	saver, limits := ingest.Saver(c.backend), quota.Limits{Network: c.backend, IsUpdate: options.Onto != ""}
 	if options.Publisher.GetQuota() > 0 {
 		limits.Guard = quota.NewGuard(c.backend, options.Publisher)
 		saver = limits.Guard

@@ -31,3 +31,8 @@ The uploader's own program. A node sees 5 in *N* of a publisher's chunks, so it 
 refusal by nodes would be hard to explain. The aim is to stop mistakes, and revocation stops the rest.
 A path is refused before anything is sent. A stream is refused at the first new chunk that does not fit. An upload measures again after each eighth of the quota,
 which bounds what concurrent uploads overshoot.
+
+## Updates (F791)
+
+The early check estimated parity as a quarter of the size, but an update's content gets at least 2 parity chunks. An update of 1 MB with 1.8 MB left was sent,
+and published without its parity. Updates now have an estimate of their own. Near a limit the check reads the input once more, so it skips streams.

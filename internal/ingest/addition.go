@@ -155,8 +155,11 @@ func (a *Addition) putSingleFile(scope *scopeWriter, entry source.Entry, reader 
 	if scope.builder.Margin, err = a.Prepare(planned); err != nil {
 		return nil, err
 	}
-	if err := scope.reportScan(source.ScanSummary{Size: entry.Size}); err != nil {
-		return nil, err
+	// OnScan may read the input again, which would consume a stream.
+	if entry.Size > 0 {
+		if err := scope.reportScan(source.ScanSummary{Size: entry.Size}); err != nil {
+			return nil, err
+		}
 	}
 	switch input := bytes.NewReader(head); {
 	case len(head) == parity.MinFileSize && entry.Size == 0:

@@ -1,6 +1,10 @@
 package parity
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+)
 
 // updateAllowance is the parity that any group of an update may have beyond a quarter of its members' size.
 const updateAllowance = 1 << 20
@@ -39,6 +43,11 @@ func (b *Builder) countUpdateParity(shardSize int64) int64 {
 		size += int64(member.Size)
 	}
 	return max(countParity(int64(len(b.members))), min(int64(b.Margin), (size/budgetDivisor+updateAllowance)/shardSize))
+}
+
+// EstimateUpdateSize is EstimateSize for the content that an update adds, whose last group can exceed the budget.
+func EstimateUpdateSize(size int64) int64 {
+	return size/budgetDivisor + MinParityCount*min(size, chunk.MaxSize) + updateAllowance
 }
 
 // FinishGroups saves the last group, and returns all groups and pages, for [Builder.EncodeExtendedLists].

@@ -36,6 +36,8 @@ type Limits struct {
 	Network Network
 	// Guard is nil for a publisher without a quota.
 	Guard *Guard
+	// IsUpdate means that the upload extends a stored tree.
+	IsUpdate bool
 }
 
 // InputReader passes the whole input of an upload to saver, and each result except those of parity to onChunk.
@@ -49,7 +51,11 @@ func (l Limits) CheckUpload(ctx context.Context, size int64, readInput InputRead
 	}
 	// Any other error leaves the question open.
 	lacksSpace := func(size int64) bool { return errors.Is(l.Network.CheckSpace(ctx, size), upload.ErrRefused) }
-	if size += parity.EstimateSize(size); l.Guard.checkSize(ctx, size) == nil && !lacksSpace(size) {
+	estimateParity := parity.EstimateSize
+	if l.IsUpdate {
+		estimateParity = parity.EstimateUpdateSize
+	}
+	if size += estimateParity(size); l.Guard.checkSize(ctx, size) == nil && !lacksSpace(size) {
 		return nil
 	}
 	// Repeated chunks, and those of an earlier attempt, need no space.

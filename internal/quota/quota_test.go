@@ -17,6 +17,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/backend/archivetest"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/quota"
 	"github.com/lumen-archive/lumen/internal/survey"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -142,6 +143,30 @@ func TestUsageIsExactAcrossRegionsPagesAndFailures(t *testing.T) {
 			if matchCount != len(expected) {
 				t.Fatalf("%d of %d publishers have their bytes in %+v", matchCount, len(expected), usage)
 			}
+		}
+	})
+}
+
+func TestUpdateWhoseParityExceedsTheQuotaIsRefusedBeforeItIsSent(t *testing.T) {
+	archivetest.Run(t, 5, map[string]int{"other": chunk.MaxSize + 1}, func(t *testing.T, a *archivetest.Archive) {
+		options := issueKey(a, "Maria", 100_000)
+		must(a.NewClient().AddToCatalog(t.Context(), a.CID, "letters", options.Publisher))
+		options.Onto, options.OmitParity = "Maria/letters", false
+		assertQuotaRefusal(t, putFile(a, a.MakeData(60_000), options))
+		assertUsage(a, "Maria", 0, overhead, 100_000)
+		must(0, putFile(a, a.MakeData(20_000), options))
+		assertUsage(a, "Maria", 60_000, 100_000, 100_000)
+	})
+}
+
+func TestQuotaCheckDoesNotConsumeTheStreamOfAnUpdate(t *testing.T) {
+	archivetest.Run(t, 5, map[string]int{"zeros": 1}, func(t *testing.T, a *archivetest.Archive) {
+		client, zeros, options := a.NewClient(), make([]byte, parity.MinFileSize+chunk.MaxSize), issueKey(a, "Maria", 500_000)
+		must(client.Put(t.Context(), bytes.NewReader(zeros[:chunk.MaxSize]), lumen.PutOptions{Publisher: a.Publisher}))
+		base := must(client.AddToCatalog(t.Context(), a.CID, "letters", options.Publisher))
+		options.Onto = "Maria/letters/stream"
+		if size := must(client.Put(t.Context(), bytes.NewReader(zeros), options)).Size - base.Size; size != int64(len(zeros)) {
+			t.Fatalf("the update added %d bytes, expected %d", size, len(zeros))
 		}
 	})
 }
