@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
+	"golang.org/x/text/unicode/norm"
 )
 
 // ErrInvalidPattern reports a malformed element of SyncOptions.Include.
@@ -24,7 +25,7 @@ type includePattern struct {
 
 func parseSelection(patterns []string) (parsed selection, err error) {
 	for _, text := range patterns {
-		glob, requiresDirectory := strings.CutSuffix(text, "/")
+		glob, requiresDirectory := strings.CutSuffix(norm.NFC.String(text), "/")
 		isAnchored := strings.Contains(glob, "/")
 		glob = strings.TrimPrefix(strings.TrimPrefix(glob, "./"), "/")
 		isNormalized := !slices.ContainsFunc(strings.Split(glob, "/"), func(name string) bool { return name == "" || name == "." || name == ".." })
@@ -48,6 +49,7 @@ func (s selection) matchesEntry(path string, isDirectory bool) bool {
 		if !p.isAnchored {
 			subject = path[strings.LastIndexByte(path, '/')+1:]
 		}
+		subject = norm.NFC.String(subject) // Trees from macOS have decomposed accents.
 		isMatch := subject == p.glob || doublestar.MatchUnvalidated(p.glob, subject)
 		return isMatch && (isDirectory || !p.requiresDirectory)
 	})

@@ -184,10 +184,10 @@ func TestSyncAgreesWithAModel(t *testing.T) {
 }
 
 func TestSyncSelectsByGlob(t *testing.T) {
-	tree := filestest.Tree{"a.pdf": "file:1", "x/a.pdf": "file:2", "x/y/b.txt": "file:3", "y": "file:4", "Vol [1]/c": "file:5"}
+	tree := filestest.Tree{"a.pdf": "file:1", "x/a.pdf": "file:2", "x/y/b.txt": "file:3", "y": "file:4", "Vol [1]/c": "file:5", "e\u0301": "file:6", "\u00fc": "file:7"}
 	for pattern, expectedNames := range map[string][]string{
 		"*.pdf": {"a.pdf", "x/a.pdf"}, "/*.pdf": {"a.pdf"}, "y/": {"x/y/b.txt"}, "x/**": {"x/a.pdf", "x/y/b.txt"},
-		"./x/*.{pdf,txt}": {"x/a.pdf"}, "Vol [1]": {"Vol [1]/c"}, "absent": nil,
+		"./x/*.{pdf,txt}": {"x/a.pdf"}, "Vol [1]": {"Vol [1]/c"}, "absent": nil, "\u00e9*": {"e\u0301"}, "u\u0308*": {"\u00fc"},
 	} {
 		f, expected := newSyncFixture(t, nil), filestest.Tree{}
 		f.options.Include = []string{pattern}
