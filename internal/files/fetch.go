@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
+
+// takedownPollInterval separates the reads of the blocklist for a fetch whose holders are missing.
+const takedownPollInterval = time.Second
 
 // fetch gets the blocks of an extent from the chunk's holders or from parity, whichever is first.
 type fetch struct {
@@ -112,6 +116,7 @@ func (r *Resolver) waitForResult(ctx context.Context, cancel context.CancelFunc,
 			}
 		})
 	}
+	stopWatching := r.cancelOnTakedown(ctx, cancel, f)
 	result := <-results
 	isFinal := !IsUnavailable(result.Err) && !errors.Is(result.Err, context.Canceled)
 	isNodeUnresponsive := errors.Is(result.Err, download.ErrNodeUnresponsive)
@@ -125,6 +130,9 @@ func (r *Resolver) waitForResult(ctx context.Context, cancel context.CancelFunc,
 		f.markMissing()
 	}
 	recovering.Wait()
+	if err := stopWatching(); err != nil {
+		return download.Result{Err: err, Trace: result.Trace}
+	}
 	if isNodeUnresponsive { // Parity and the blocklist come from the same node, and would each take another timeout.
 		return result
 	}
@@ -141,6 +149,27 @@ func (r *Resolver) waitForResult(ctx context.Context, cancel context.CancelFunc,
 		return result
 	}
 	return download.Result{Data: recovered, Trace: result.Trace}
+}
+
+// cancelOnTakedown calls cancel if a takedown withholds f after its holders have stopped serving it. Otherwise the fetch,
+// and then its recovery, would repeat their requests until their timeouts. stop returns takedown.ErrBlocked in that case, or nil.
+func (r *Resolver) cancelOnTakedown(ctx context.Context, cancel context.CancelFunc, f fetch) (stop func() error) {
+	ctx, stopPolling := context.WithCancel(ctx)
+	var polling sync.WaitGroup
+	var blockedErr error
+	polling.Go(func() {
+		for waitFor(ctx, f.missing.done) && waitFor(ctx, time.After(takedownPollInterval)) {
+			if err := r.checkBlocklist(ctx, f.Extent, Extent.IsWithheld, f.Link.CID, ""); errors.Is(err, takedown.ErrBlocked) {
+				blockedErr = err
+				cancel()
+			}
+		}
+	})
+	return func() error {
+		stopPolling()
+		polling.Wait()
+		return blockedErr
+	}
 }
 
 // IsUnavailable reports whether err concerns one chunk, so that others may still be fetched.

@@ -2,7 +2,9 @@ package moderation_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +12,8 @@ import (
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/backend"
 	"github.com/lumen-archive/lumen/internal/backend/archivetest"
+	"github.com/lumen-archive/lumen/internal/lab/netem"
+	"github.com/lumen-archive/lumen/internal/node/nodetest"
 )
 
 func TestConcurrentStatementsKeepTheParityOfReadableFiles(t *testing.T) {
@@ -94,6 +98,23 @@ func TestTakedownWithoutARefreshReportsAParityError(t *testing.T) {
 		plan := must(client.PlanTakedown(t.Context(), a.CID, "a"))
 		if err := client.TakeDown(t.Context(), plan, a.Moderator); err != nil || plan.ParityError == "" {
 			t.Errorf("error %v and ParityError %q, expected only the latter", err, plan.ParityError)
+		}
+	})
+}
+
+func TestTakedownEndsARunningDownloadBeforeItsTimeout(t *testing.T) {
+	archivetest.Run(t, 7, map[string]int{"a": 6 << 20}, func(t *testing.T, a *archivetest.Archive) {
+		reader := a.AddClient(nodetest.Options{Link: netem.NewLink(2e6, 2e6, 40*time.Millisecond, 0)})
+		client, results := archivetest.NewClient(a.Network, reader.Node, 5*time.Minute), make(chan error, 1)
+		go func() {
+			_, err := client.GetPath(t.Context(), a.CID, filepath.Join(t.TempDir(), "output"), lumen.GetOptions{})
+			results <- err
+		}()
+		time.Sleep(5 * time.Second)
+		a.TakeDown("a")
+		startTime := time.Now()
+		if err := <-results; !errors.Is(err, lumen.ErrBlocked) || time.Since(startTime) > time.Minute {
+			t.Errorf("error %v after %v, expected ErrBlocked within a minute of the takedown", err, time.Since(startTime))
 		}
 	})
 }
