@@ -17,7 +17,8 @@ var errDialsPending = errors.New("no answer yet")
 // Diagnosing is a client's own node. It has no status command, so its errors name its problems.
 type Diagnosing struct{ *node.Node }
 
-func (b Diagnosing) addProblems(err error) error {
+// AddProblems implements catalog.Diagnoser.
+func (b Diagnosing) AddProblems(err error) error {
 	if !IsRetryable(err) {
 		return err
 	}
@@ -43,7 +44,7 @@ func (b Diagnosing) StartFetch(ctx context.Context, request download.Request) <-
 	results, diagnosed := b.Node.StartFetch(ctx, request), make(chan download.Result, 1)
 	go func() {
 		result := <-results
-		result.Err = b.addProblems(result.Err)
+		result.Err = b.AddProblems(result.Err)
 		diagnosed <- result
 	}()
 	return diagnosed
@@ -51,5 +52,9 @@ func (b Diagnosing) StartFetch(ctx context.Context, request download.Request) <-
 
 func (b Diagnosing) SaveChunk(ctx context.Context, data []byte, publisher *identity.Publisher) (upload.Result, error) {
 	saved, err := b.Node.SaveChunk(ctx, data, publisher)
-	return saved, b.addProblems(err)
+	return saved, b.AddProblems(err)
+}
+
+func (b Diagnosing) RefreshTakedowns(ctx context.Context) error {
+	return b.AddProblems(b.Node.RefreshTakedowns(ctx))
 }

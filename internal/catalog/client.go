@@ -101,7 +101,7 @@ func (c Client) readHead(ctx context.Context, request HeadRequest) (Head, error)
 			return head, err
 		}
 		if !rpc.Sleep(attemptCtx, delay) {
-			return Head{}, cmp.Or(context.Cause(ctx), lastErr)
+			return Head{}, cmp.Or(context.Cause(ctx), diagnoseTimeout(c.Backend, lastErr))
 		}
 	}
 }
@@ -119,6 +119,20 @@ func EncodeChunk(statement []byte) ([]byte, error) {
 func (c Client) buildWrite(publisher *identity.Publisher, statement []byte) (Write, error) {
 	data, err := EncodeChunk(statement)
 	return Write{Chunk: data, Authorization: publisher.Authorize(c.Network, chunk.Sum(data))}, err
+}
+
+// Diagnoser is a Backend that knows why its calls time out, such as a blocked connection.
+type Diagnoser interface {
+	// AddProblems wraps err in a description of the backend's present problems, if it has any.
+	AddProblems(err error) error
+}
+
+// diagnoseTimeout is for the last attempt, since the caller's own deadline usually ends that without an error of backend.
+func diagnoseTimeout(backend Backend, err error) error {
+	if diagnoser, isDiagnoser := backend.(Diagnoser); isDiagnoser {
+		return diagnoser.AddProblems(err)
+	}
+	return err
 }
 
 func newTimeoutError(timeout time.Duration) error {

@@ -16,6 +16,7 @@ import (
 
 // shardReaders read the shards of one listing concurrently, each at most two pages ahead of the consumer.
 type shardReaders struct {
+	backend Backend
 	cancel  context.CancelFunc
 	readers sync.WaitGroup
 	results [voter.ShardCount]chan pageResult
@@ -34,7 +35,7 @@ type pageResult struct {
 }
 
 func startShardReaders(ctx context.Context, backend Backend, requests []PageRequest) *shardReaders {
-	r := &shardReaders{changed: make(chan struct{}, 1)}
+	r := &shardReaders{backend: backend, changed: make(chan struct{}, 1)}
 	ctx, r.cancel = context.WithCancel(rpc.WithProgressHandler(ctx, func() {
 		r.hasProgress.Store(true)
 		rpc.Signal(r.changed)
@@ -42,7 +43,7 @@ func startShardReaders(ctx context.Context, backend Backend, requests []PageRequ
 	for _, request := range requests {
 		r.unfinished = append(r.unfinished, int(request.Shard))
 		r.results[request.Shard] = make(chan pageResult, 1)
-		r.readers.Go(func() { r.readShard(ctx, backend, request) })
+		r.readers.Go(func() { r.readShard(ctx, request) })
 	}
 	return r
 }
@@ -53,9 +54,9 @@ func (r *shardReaders) stop() {
 }
 
 // readShard repeats a request that fails.
-func (r *shardReaders) readShard(ctx context.Context, backend Backend, request PageRequest) {
+func (r *shardReaders) readShard(ctx context.Context, request PageRequest) {
 	for delay := minRetryDelay; ctx.Err() == nil; {
-		page, err := backend.ReadCatalogPage(ctx, request)
+		page, err := r.backend.ReadCatalogPage(ctx, request)
 		select {
 		case r.results[request.Shard] <- pageResult{page, err}:
 			rpc.Signal(r.changed)
@@ -100,7 +101,8 @@ func (r *shardReaders) waitForPage(ctx context.Context, timeout time.Duration) (
 		select {
 		case <-r.changed:
 		case <-idleCtx.Done():
-			return 0, Page{}, cmp.Or[error](context.Cause(ctx), &IncompleteError{Shards: r.unfinished, Cause: cmp.Or(r.lastErr, newTimeoutError(timeout))})
+			cause := diagnoseTimeout(r.backend, cmp.Or(r.lastErr, newTimeoutError(timeout)))
+			return 0, Page{}, cmp.Or[error](context.Cause(ctx), &IncompleteError{Shards: r.unfinished, Cause: cause})
 		}
 	}
 }

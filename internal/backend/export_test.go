@@ -1,3 +1,0 @@
-package backend
-
-var AddProblems = Diagnosing.addProblems
