@@ -2,6 +2,7 @@
 package wsdial
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,6 +12,8 @@ import (
 	"net/http/httptrace"
 	"net/netip"
 	"net/url"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/coder/websocket"
@@ -29,6 +32,8 @@ const (
 	maxHeaderSize  = 16 << 10
 )
 
+var errMalformedProxy = errors.New("expected http://[USER:PASSWORD@]HOST:PORT, with the special characters of USER and PASSWORD percent-encoded")
+
 // Dialer is a carrierpool.Dialer.
 type Dialer struct {
 	// SelectProxy is the Proxy of an http.Transport.
@@ -37,8 +42,20 @@ type Dialer struct {
 
 // NewPool returns a pool of WebSockets that follows the proxy settings of the environment.
 func NewPool() *carrierpool.Pool {
-	dialer := Dialer{SelectProxy: http.ProxyFromEnvironment}
+	dialer := Dialer{SelectProxy: selectEnvironmentProxy}
 	return carrierpool.New(carrierpool.Config{Dialer: dialer, Kind: carrierpool.WebSocket, MaxCount: maxCarrierCount})
+}
+
+// selectEnvironmentProxy is http.ProxyFromEnvironment, which by itself ignores a malformed URL, or takes its scheme for the host.
+func selectEnvironmentProxy(request *http.Request) (*url.URL, error) {
+	proxy := cmp.Or(os.Getenv("HTTPS_PROXY"), os.Getenv("https_proxy"))
+	if !strings.Contains(proxy, "://") {
+		proxy = "http://" + proxy
+	}
+	if _, err := url.Parse(proxy); err != nil {
+		return nil, errMalformedProxy // The text of err has the password.
+	}
+	return http.ProxyFromEnvironment(request)
 }
 
 // Dial implements carrierpool.Dialer.

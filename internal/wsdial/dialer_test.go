@@ -101,3 +101,16 @@ func TestDial(t *testing.T) {
 		t.Errorf("%d requests followed a redirect, or went to an unverified proxy", count)
 	}
 }
+
+func TestMalformedProxyIsReportedWithoutItsPassword(t *testing.T) {
+	address := startEchoServer(t, carrier.WebSocketProtocol)
+	for _, proxy := range []string{"http://reader:secret%zz@127.0.0.1:1", "http://reader:secret#1@127.0.0.1:1", "reader:secret%zz@127.0.0.1:1"} {
+		t.Setenv("HTTPS_PROXY", proxy)
+		pool := NewPool()
+		err := pool.WaitUntilOpen(t.Context(), carrierpool.Target{Address: address, Carriers: identity.CarriersTCP})
+		if err == nil || !strings.Contains(err.Error(), "HTTPS_PROXY") || strings.Contains(err.Error(), "secret") {
+			t.Errorf("proxy %q: got %v, expected an error that names HTTPS_PROXY and omits the password", proxy, err)
+		}
+		_ = pool.Close()
+	}
+}
