@@ -132,6 +132,14 @@ describe("views", () => {
     assert.match(await getText(page, "h1"), /\.png$/);
   });
 
+  test("a file with the longest name is saved", async () => {
+    const name = `${"図".repeat(83)}.1.txt`;
+    const page = await fixture.openPage(`#${(await network.putTree({ [name]: "255 bytes" })).cid}/${name}`);
+    await activateControl(page, "Save");
+    assert.equal(await hashDownload(fixture.downloadDirectory, "図"), hashData("255 bytes"));
+    assert.match(await page.$eval("aside a", (link) => link.download), /^図+.*\.txt$/);
+  });
+
   test("a PDF is painted", async () => {
     const page = await openPath("paper.pdf");
     const isGreen = async (picture: string) => {

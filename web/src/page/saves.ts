@@ -9,6 +9,17 @@ import { ClientError, renderFailure } from "./failure.js";
 const PROGRESS_INTERVAL = 250;
 /** How long a dismissed blob stays, for a download that has yet to open it. */
 const BLOB_RELEASE_DELAY = 60_000;
+/** In bytes. Chromium appends a number and ".crdownload", and drops the download if the name then exceeds the file system's 255. */
+const MAX_NAME_SIZE = 230;
+
+/** Removes characters before the extension. */
+function truncateName(name: string): string {
+  const extension = /\.[^.]{1,16}$/.exec(name)?.[0] ?? "";
+  const encoder = new TextEncoder();
+  const stem = name.slice(0, name.length - extension.length);
+  const { read } = encoder.encodeInto(stem, new Uint8Array(MAX_NAME_SIZE - encoder.encode(extension).length));
+  return stem.slice(0, read) + extension;
+}
 
 export class Saves {
   readonly #client: Client;
@@ -39,7 +50,7 @@ export class Saves {
     try {
       const url = URL.createObjectURL(await this.#readBlob(file, status, dismissal.signal));
       dismissal.signal.onabort = () => setTimeout(() => URL.revokeObjectURL(url), BLOB_RELEASE_DELAY);
-      const link = createElement("a", { href: url, download: file.name }, "Save it again");
+      const link = createElement("a", { href: url, download: truncateName(file.name) }, "Save it again");
       const text = `Verified all ${formatSize(file.size)}, and passed the file to the browser's downloads. `;
       status.replaceChildren(createElement("span", { role: "status" }, text), link);
       link.click();
