@@ -45,7 +45,7 @@ func decodePath(context *kong.DecodeContext, target reflect.Value) error {
 		if path = expandPath(path); requiresDirectory && !localfs.IsDirectoryPath(path) {
 			path += string(filepath.Separator)
 		}
-	} else if path == "" && context.Value.Required && err == nil {
+	} else if path == "" && (context.Value.Required || context.Value.Flag == nil) && err == nil {
 		err = errors.New("the path is empty")
 	}
 	target.SetString(path)
