@@ -55,7 +55,9 @@ func TestRememberedCapacityEnlargesTheFirstWindow(t *testing.T) {
 			reader.DropSessions()
 			offeredBytes := countOfferedBytes(cluster, reader)
 			firstWindow := make(chan int64, 1)
-			time.AfterFunc(2*roundTrip, func() { firstWindow <- offeredBytes.Load() })
+			// After the handshakes, the holders send the first window from 1.5 round trips on, and the second from 2.5.
+			// An earlier sample would count only a part of the first, which depends on the rates of the holders.
+			time.AfterFunc(5*roundTrip/2-10*time.Millisecond, func() { firstWindow <- offeredBytes.Load() })
 			fetchFile(t, reader, chunks)
 			firstWindows[index] = <-firstWindow
 			if err := reader.Close(); err != nil {

@@ -28,7 +28,12 @@ func TestCrashedHoldersDoNotInterruptARelayedOne(t *testing.T) {
 func TestHolderIsDialedAgainWhileRouteSearchesAwaitDeadNodes(t *testing.T) {
 	holder := newHolder(100 * megabit)
 	holder.isDown = true
-	m := newModel(t, 50*megabit, append(newNonHolders(3), holder)...)
+	nodes := append(newNonHolders(3), holder)
+	// Dead nodes keep the lookup from settling. Its restart would also dial the holder again.
+	for range 20 {
+		nodes = append(nodes, &modelNode{isDown: true})
+	}
+	m := newModel(t, 50*megabit, nodes...)
 	m.routeSearchDelay = time.Minute
 	m.startFetch(m.addChunk(10_000))
 	m.runFor(12 * time.Second)
