@@ -61,6 +61,32 @@ but in those runs only the steps of 0.8 for a full queue did, and the estimate n
 is now 0.5 when the queue drops over 40% of what is sent. The test then passed 1,500 runs of 1,500, and a
 competing Cubic flow's share stayed at 14-71%.
 
+## A download ceded its link to a Cubic flow
+
+`TestDownloadFillsAnyLink/Cubic_flow` allows a slowdown of 3, and failed in 5 runs of 163 (median 2.15, worst 3.42). Beside another flow
+the capacity is only the recent maximum of a varying rate. Each interval near that maximum took the other flow's queue for the
+reader's own and lowered the gain, so the share stayed wherever the first overflow had left it, or fell. The gain now falls only
+after two full intervals in a row. None of 300 runs then failed (median 1.82, worst 2.95).
+
+In some slow runs the queue samples came from one path only. We guessed that `isNegligible` had excluded the others, and bounded
+its comparison by the downlink's rate. That changed nothing (median 2.24, worst 2.91 in 70 runs), and was dropped.
+
+## A slow link was taken for a policer
+
+`TestDownloadRegainsItsRateAfterAFault/slow_downlink` failed once, with 15.16 s for a limit of 15. Most runs take 6 to 8 s, and 4 of 700 took
+11 to 14 s. In the three that we traced, the loss had lasted long enough for `isPoliced`. The jitter then falls by a fifth per 32 packets,
+which take a second at 300 kbit/s. On a link that has shown a queue it now falls with time, as it does after a short loss.
+With `isPoliced` forced at that rate, 50 runs took 8.8 to 20.7 s before, and 5.9 to 9.5 s afterwards.
+
+With both changes, the mean send ratio of the 390 links of the sweep went from 1.249 to 1.248, and one long burst exceeded 1.5 in each version.
+The mean slowdown went from 1.31 to 1.36. Most of that is a few downloads of 2 MB on links without a queue, which neither change affects,
+and whose slowdown varies from 2 to 10 between runs.
+
+## A sample in the middle of a window
+
+`TestRememberedCapacityEnlargesTheFirstWindow` counted the bytes of the first 200 ms of the window. The window always had 1.87 MB, but when one holder
+that sent at 50 Mbit/s got all of it, the count was 1.3 MB. The test now counts until just before the second window, and 120 runs gave 2.45 to 2.70 for a limit of 2.
+
 ## Two devnets took one port
 
 `lumen devnet` reserved a UDP port by binding it, and released it just before the node started. Another

@@ -125,6 +125,9 @@ func (d *downlink) undoOverflow(now time.Time) {
 // isPoliced reports whether the loss has lasted too long to be that of the sources' uplinks, which adapt.
 func (d *downlink) isPoliced() bool { return d.lossyCount > 14*lossWindowPackets }
 
+// hasQueue reports whether queueDelay has ever exceeded minQueueDelay. Such a link passes no bursts above its rate.
+func (d *downlink) hasQueue() bool { return d.losses.heavyRatio == maxBurstLossRatio }
+
 func (d *downlink) isCongested() bool {
 	return d.losses.level != lossRandom || d.standingDelay > maxQueueDelay
 }
@@ -141,7 +144,7 @@ func (d *downlink) updateJitter(elapsed time.Duration) {
 		d.jitter = min(max(d.jitter+2*step, maxJitter), maxPolicerBurst)
 	case d.losses.level == lossElevated && d.isPoliced() && d.jitter < min(4*d.getTransferTime(chunk.BlockSize), maxPolicerBurst):
 		d.jitter = min(d.jitter+step, maxPolicerBurst) // Two overlapping blocks are enough to overflow such a link.
-	case d.jitter > maxJitter && d.losses.level == lossRandom && !d.isPoliced():
+	case d.jitter > maxJitter && d.losses.level == lossRandom && (!d.isPoliced() || d.hasQueue()):
 		// The sources' uplinks may have caused the loss, and at the rate that was left an interval takes long.
 		d.jitter = max(time.Duration(float64(d.jitter)*math.Pow(0.8, elapsed.Seconds()/d.getLatency())), maxJitter)
 		if d.jitter == maxJitter {
@@ -193,7 +196,11 @@ func (d *downlink) updateGain(rate float64, elapsed time.Duration) {
 	case d.losses.level == lossElevated && (isFull || d.gain > 1):
 		change = -0.2
 	case isFull && d.queueDelay > maxQueueDelay:
-		change = max((maxQueueDelay-d.queueDelay).Seconds()/latency, -0.5)
+		// This node's own queue keeps the rate steady. Beside another flow the rate varies, and capacity is only its
+		// recent maximum, so a decrease for each full interval would cede the link to that flow.
+		if d.previousRate >= fullRatio*d.capacity {
+			change = max((maxQueueDelay-d.queueDelay).Seconds()/latency, -0.5)
+		}
 	case isLimited && (!isFull || d.queueDelay < minQueueDelay):
 		// The second term probes for more capacity, the faster the longer ago the last congestion was.
 		change = max(0.99-rate/d.capacity, 0.5*float64(minJitter)/float64(d.jitter)) * min(d.getBurstTolerance(), 1)

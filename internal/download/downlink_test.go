@@ -140,3 +140,38 @@ func TestOverloadedSourceEndsTheLossLimit(t *testing.T) {
 		t.Errorf("the loss of an overloaded source limits the downlink to %.0f bytes/s", d.lossLimiter.linkRate)
 	}
 }
+
+func TestProlongedLossIsForgottenSoonOnlyOnALinkWithAQueue(t *testing.T) {
+	for _, queueDelay := range []time.Duration{0, 2 * minQueueDelay} {
+		d, now, current := newDownlink(), time.Unix(0, 0), arrivals{}
+		d.resume(now, current, testRoundTrip)
+		d.chargedRate = 1e5
+		d.chargedBytes = 2e4
+		d.lossyCount = 1000
+		d.jitter = maxPolicerBurst
+		for range 3 {
+			current.byteCount += 32 * 1500
+			current.packetCount += 32
+			current.lastAt += time.Second
+			d.addQueueSample(new(path), queueDelay)
+			d.observeArrivals(now.Add(current.lastAt), current)
+		}
+		if actual, expected := d.jitter <= maxJitter, queueDelay > 0; actual != expected {
+			t.Errorf("with a queue delay of %v, jitter %v <= %v is %v, expected %v", queueDelay, d.jitter, maxJitter, actual, expected)
+		}
+	}
+}
+
+func TestQueueLowersTheGainOnlyAfterTwoFullIntervals(t *testing.T) {
+	for _, previousShare := range []float64{0.7, 1} {
+		d := newDownlink()
+		d.capacity = 1e6
+		d.queueDelay = 2 * maxQueueDelay
+		d.interval.isLimited = true
+		d.previousRate = previousShare * d.capacity
+		d.updateGain(d.capacity, minIntervalDuration)
+		if actual, expected := d.gain < 1, previousShare == 1; actual != expected {
+			t.Errorf("after an interval at %v of the capacity, gain %.2f < 1 is %v, expected %v", previousShare, d.gain, actual, expected)
+		}
+	}
+}

@@ -94,7 +94,6 @@ func (d *downlink) updateLossLimit(now time.Time, packetCount, missedCount int64
 	advanceBytes := toleratedLossRatio * max(d.getTotalDemand()-d.receivedBytes-reservedDemand, 0)
 	debt := l.excessCount - min(advanceBytes/fullPacketSize, maxLossDebt/2)
 	rate := byteCount / elapsed.Seconds()
-	hasQueue := d.losses.heavyRatio == maxBurstLossRatio
 	switch {
 	case debt <= 0, !l.isActive() && debt < minLossDebt:
 		if l.isActive() {
@@ -119,14 +118,14 @@ func (d *downlink) updateLossLimit(now time.Time, packetCount, missedCount int64
 	isFull := sample.packetCount-sample.missedCount >= samplePackets || sample.duration >= maxSampleDuration
 	if isFull && sample.duration.Seconds() >= d.getLatency() {
 		holdLimit := maxHoldCount
-		if !hasQueue {
+		if !d.hasQueue() {
 			holdLimit = max(holdLimit, int(policerHoldTime/sample.duration))
 		}
 		l.endSample(min(int(debt/debtPerHold), holdLimit))
 	}
 	l.linkRate = max(l.linkRate, l.measuredRate)
 	// A link with a queue passes no bursts, so its rate is known, and a lower one is that of a source.
-	if hasQueue {
+	if d.hasQueue() {
 		l.linkRate = max(l.linkRate, slices.Max(d.provenRates[:]))
 	}
 }
