@@ -195,11 +195,11 @@ func (n *processNetwork) waitForStatus(nodes []*nodeProcess, timeout time.Durati
 }
 
 // putFile returns the CID of data, which is one chunk.
-func (n *processNetwork) putFile(binary string, data []byte) string {
+func (n *processNetwork) putFile(binary string, data []byte, flags ...string) string {
 	n.t.Helper()
 	path := filepath.Join(n.directory, "upload")
 	requireSuccess(n.t, os.WriteFile(path, data, 0o644))
-	return strings.TrimSpace(string(n.mustRun(binary, "put", path)))
+	return strings.TrimSpace(string(n.mustRun(binary, append([]string{"put", path}, flags...)...)))
 }
 
 // assertFetchable runs a new reader.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/placement"
 )
 
 const fetchTimeout = 30 * time.Second
@@ -95,8 +96,9 @@ func TestProcessesFindAReplicaAfterAnOldCopyOfItsDirectoryHasRun(t *testing.T) {
 		oldCopy := &nodeProcess{binary: holder.binary, directory: holder.directory + "-copy", host: holder.host, port: holder.port + 1}
 		n.nodes = append(n.nodes, oldCopy)
 		n.mustRun("cp", "-a", holder.directory, oldCopy.directory)
-		data := []byte("intact")
-		cid := n.putFile(*currentBinary, data)
+		// A chunk that gains optional replicas would leave no reachable node to join through.
+		data := make([]byte, placement.MinLargeChunkSize)
+		cid := n.putFile(*currentBinary, data, "--no-parity")
 		n.startNodes(oldCopy)
 		time.Sleep(30 * time.Second)
 		n.stopNodes(append(listHolders(reachable, data), oldCopy)...)
