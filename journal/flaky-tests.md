@@ -68,8 +68,18 @@ the capacity is only the recent maximum of a varying rate. Each interval near th
 reader's own and lowered the gain, so the share stayed wherever the first overflow had left it, or fell. The gain now falls only
 after two full intervals in a row. None of 300 runs then failed (median 1.82, worst 2.95).
 
-In some slow runs the queue samples came from one path only. We guessed that `isNegligible` had excluded the others, and bounded
-its comparison by the downlink's rate. That changed nothing (median 2.24, worst 2.91 in 70 runs), and was dropped.
+In some slow runs the queue samples came from one path only. `isNegligible` compared each path's share of the downlink with the 100 Mbit/s
+that the others offered, so only a path above 6.25 Mbit/s got requests. Behind a congested downlink it now compares with the downlink's rate too.
+
+| Variant | Runs | Median | Worst |
+|---|---|---|---|
+| The bound in `isNegligible` alone | 70 | 2.24 | 2.91 |
+| Two full intervals | 300 | 1.82 | 2.95 |
+| Both (chosen) | 324 | 1.84 | 2.48 |
+| Three full intervals | 210 | 1.70 | 3.20 |
+| Three, and the bound | 209 | 1.69 | 2.18 |
+
+A third interval would further delay the reaction to the reader's own queue, and we did not measure that cost.
 
 ## A slow link was taken for a policer
 
@@ -78,7 +88,7 @@ its comparison by the downlink's rate. That changed nothing (median 2.24, worst 
 which take a second at 300 kbit/s. On a link that has shown a queue it now falls with time, as it does after a short loss.
 With `isPoliced` forced at that rate, 50 runs took 8.8 to 20.7 s before, and 5.9 to 9.5 s afterwards.
 
-With both changes, the mean send ratio of the 390 links of the sweep went from 1.249 to 1.248, and one long burst exceeded 1.5 in each version.
+With this change and the two full intervals, the mean send ratio of the 390 links of the sweep went from 1.249 to 1.248, and one long burst exceeded 1.5 in each version.
 The mean slowdown went from 1.31 to 1.36. Most of that is a few downloads of 2 MB on links without a queue, which neither change affects,
 and whose slowdown varies from 2 to 10 between runs.
 

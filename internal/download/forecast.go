@@ -80,6 +80,11 @@ func (f *fetch) getOffer(now time.Time, s *source) offer {
 }
 
 func (f *fetch) isNegligible(s *source) bool {
+	// Behind a congested downlink no source can reach its offered rate. Against that rate, every source but the
+	// busiest could be negligible, and would get no request that corrects its own.
+	if d := &f.engine.downlink; d.isCongested() && d.getRate() <= negligibleFactor*s.path.rate {
+		return false
+	}
 	return slices.ContainsFunc(f.sources, func(other *source) bool {
 		return max(other.path.rate, other.path.getOfferedRate()) > negligibleFactor*s.path.rate && other != s && f.canServe(other) && other.damaged.isEmpty() && f.mayUse(other)
 	})

@@ -101,3 +101,16 @@ func TestOnlyARequestWithAnAlternativeStatesAMaxDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestSourceIsNotNegligibleForItsShareOfACongestedDownlink(t *testing.T) {
+	m := newModel(t, 20*megabit, newHolder(100*megabit), newHolder(100*megabit))
+	f := m.startFetch(m.addChunk(chunk.MaxSize))
+	m.runFor(500 * time.Millisecond)
+	m.engine.downlink.standingDelay = 2 * maxQueueDelay
+	for rate, expected := range map[float64]bool{3 * megabit: false, 0.5 * megabit: true} {
+		f.sources[0].path.rate = rate
+		if actual := f.isNegligible(f.sources[0]); actual != expected {
+			t.Errorf("isNegligible is %v at %v Mbit/s, expected %v", actual, rate/megabit, expected)
+		}
+	}
+}
