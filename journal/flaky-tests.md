@@ -81,6 +81,12 @@ that the others offered, so only a path above 6.25 Mbit/s got requests. Behind a
 
 A third interval would further delay the reaction to the reader's own queue, and we did not measure that cost.
 
+## No source took the last block
+
+Beside the Cubic flow, a rare run timed out with one block unrequested and five idle holders. Four slow ones could together deliver it
+in 323 ms, which set the deadline. The fastest would start after 328 ms and so declined, and the others left the block to it. No rate changes
+without a request, so this lasted. `countTimelyBlocks` now lets the fastest source wait only for pending or recovering ones.
+
 ## A slow link was taken for a policer
 
 `TestDownloadRegainsItsRateAfterAFault/slow_downlink` failed once, with 15.16 s for a limit of 15. Most runs take 6 to 8 s, and 4 of 700 took

@@ -153,7 +153,11 @@ func (f *fetch) countTimelyBlocks(now time.Time, s *source, deadline time.Durati
 	isFaster := func(other *source) bool {
 		return f.isDependable(other) && f.getOffer(now, other).estimateBlockTime() < own.estimateBlockTime()
 	}
-	if own.delay > deadline || slices.ContainsFunc(f.sources, isFaster) {
+	// Slower sources can set a deadline before own.delay together, and each of them leaves the block to s. So s
+	// waits only if the deadline is that of pending or recovering sources.
+	startsInTime := func(other *source) bool { return f.isDependable(other) && f.getOffer(now, other).delay <= deadline }
+	isLate := own.delay > deadline && !slices.ContainsFunc(f.sources, startsInTime)
+	if isLate || slices.ContainsFunc(f.sources, isFaster) {
 		return 0
 	}
 	return 1

@@ -114,3 +114,27 @@ func TestSourceIsNotNegligibleForItsShareOfACongestedDownlink(t *testing.T) {
 		}
 	}
 }
+
+func TestLastBlockIsAssignedAlthoughSlowSourcesTogetherPrecedeTheFastest(t *testing.T) {
+	m := newModel(t, 20*megabit, newHolder(10*megabit), newHolder(10*megabit), newHolder(10*megabit), newHolder(10*megabit))
+	f := m.startFetch(m.addChunk(chunk.MaxSize))
+	m.runFor(500 * time.Millisecond)
+	for _, x := range slices.Clone(f.exchanges) {
+		x.close()
+	}
+	for _, s := range f.sources {
+		s.path.rate = megabit
+	}
+	fastest := f.sources[0]
+	fastest.path.rate = 10 * megabit
+	fastest.path.roundTrip = testRoundTrip + 25*time.Millisecond
+	deadline := f.estimateSupplyTime(m.now, 1, nil)
+	if delay := f.getOffer(m.now, fastest).delay; delay <= deadline {
+		t.Fatalf("the delay of the fastest source is %v, expected more than the deadline %v", delay, deadline)
+	}
+	for _, s := range f.sources {
+		if count := f.countTimelyBlocks(m.now, s, deadline); (count == 1) != (s == fastest) {
+			t.Errorf("a source of %v Mbit/s may get %d blocks, expected 1 for the fastest and otherwise 0", s.path.rate/megabit, count)
+		}
+	}
+}
