@@ -81,6 +81,9 @@ that the others offered, so only a path above 6.25 Mbit/s got requests. Behind a
 
 A third interval would further delay the reaction to the reader's own queue, and we did not measure that cost.
 
+One cause remains, which gave 3.06 in 1 of about 1,700 runs with both changes. The queue delay stayed at 34 ms throughout, probably a stale
+sample of another path while one source had every request. Between 15 and 35 ms the downlink is neither congested nor probed.
+
 ## No source took the last block
 
 Beside the Cubic flow, a rare run timed out with one block unrequested and five idle holders. Four slow ones could together deliver it
