@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -20,12 +21,20 @@ func TestRcloneGetsAnErrorStatusForAFailureInTheFirst100KiB(t *testing.T) {
 	store, data := new(filestest.Store), generateData(600_000)
 	target := strings.Replace(putTree(t, store, map[string]string{"a.txt": string(data)}), "/lumen/", "/list/", 1) + "/a.txt"
 	handler := New(Config{Resolver: files.NewResolver(store, 0)})
+	// A canceled read-ahead can call the hook after its response has ended, so the hook is set once.
+	var isFailing atomic.Bool
+	store.BeforeFetch = func(context.Context, download.Request) error {
+		if isFailing.Load() {
+			return download.ErrTimeout
+		}
+		return nil
+	}
 	sendRequest(handler, http.MethodHead, target) // Caches the first block.
-	store.BeforeFetch = func(context.Context, download.Request) error { return download.ErrTimeout }
+	isFailing.Store(true)
 	if response := sendRequest(handler, http.MethodGet, target, "User-Agent", rcloneAgent); response.Code != http.StatusGatewayTimeout {
 		t.Errorf("status %d with %d bytes, expected 504", response.Code, response.Body.Len())
 	}
-	store.BeforeFetch = nil
+	isFailing.Store(false)
 	if response := sendRequest(handler, http.MethodGet, target, "User-Agent", rcloneAgent); response.Body.String() != string(data) {
 		t.Errorf("status %d with %d wrong bytes", response.Code, response.Body.Len())
 	}
