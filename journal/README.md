@@ -144,4 +144,5 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [where-the-time-goes](where-the-time-goes.md): what a download waits for, and the question for a run at full size.
 - [many-machines](many-machines.md): runs on many machines, with real power cuts.
 - [full-scale](full-scale.md): 20,000 nodes.
+- [target-drill](target-drill.md): 25,000 nodes with fast readers, power losses and cuts.
 - [soak](soak.md): one hour on disks that fill up.
