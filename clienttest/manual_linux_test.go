@@ -141,7 +141,7 @@ func TestManualCommandsGiveACompleteCopyOrFail(t *testing.T) {
 func checkCommand(t *testing.T, command string) {
 	const unlimited = 1 << 30
 	backend := new(faultyBackend)
-	backend.store.BeforeFetch = func(context.Context, download.Request) error { return backend.simulateCall() }
+	backend.store.BeforeFetch.Set(func(context.Context, download.Request) error { return backend.simulateCall() })
 	run := func(directory string, edition int, callCount int64) {
 		contents := buildEdition(edition)
 		root := putTree(t, &backend.store, contents)

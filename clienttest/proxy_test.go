@@ -95,12 +95,12 @@ func TestWgetJoinsNoEditionsBehindACachingProxy(t *testing.T) {
 func TestGatewayExitBehindNginxIsDetectedAndNotCached(t *testing.T) {
 	served := serveTree(t, map[string]string{"large": strings.Repeat("x", chunk.MaxSize+1)})
 	resume := make(chan struct{})
-	served.store.BeforeFetch = func(_ context.Context, request download.Request) error {
+	served.store.BeforeFetch.Set(func(_ context.Context, request download.Request) error {
 		if request.Size == 1 {
 			<-resume
 		}
 		return nil
-	}
+	})
 	client := http.Client{Transport: startCachingProxy(t, served.server.URL, "")}
 	archiveURL := "http://localhost/lumen/" + served.cid + "?download"
 

@@ -29,12 +29,12 @@ func TestTruncatedArchiveIsDetectableInHTTP10(t *testing.T) {
 	u, store := newUser(t), new(filestest.Store)
 	u.writeRandomFile("tree/large", chunk.MaxSize+1)
 	cid := must(ingest.PutPath(t.Context(), store, u.getPath("tree"), ingest.PutOptions{OmitParity: true})).CID
-	store.BeforeFetch = func(_ context.Context, request download.Request) error {
+	store.BeforeFetch.Set(func(_ context.Context, request download.Request) error {
 		if request.Size == 1 {
 			return download.ErrTimeout
 		}
 		return nil
-	}
+	})
 	listener := must(listenHTTP(socketAddress{netip.MustParseAddrPort("127.0.0.1:0")}))
 	go func() {
 		must(0, serveHTTP(t.Context(), listener, gateway.New(gateway.Config{Resolver: files.NewResolver(store, 0)}), minGatewayConnections, slog.New(slog.DiscardHandler)))

@@ -41,22 +41,22 @@ type moderatedStore struct {
 
 func newModeratedStore() *moderatedStore {
 	s := &moderatedStore{Store: filestest.NewFailingStore()}
-	failAbsent := s.BeforeFetch
-	s.BeforeFetch = func(ctx context.Context, request download.Request) error {
+	failAbsent := s.BeforeFetch.Get()
+	s.BeforeFetch.Set(func(ctx context.Context, request download.Request) error {
 		start, end := request.GetRange(request.Size)
 		if request.Size > 0 && s.getBlocklist().WithholdsRange(parity.Ref{Key: request.Key, Size: request.Size}, files.Extent{Offset: start, Length: end - start}) {
 			return takedown.ErrBlocked
 		}
 		return failAbsent(ctx, request)
-	}
-	s.BeforeSave = func(_ context.Context, key chunk.Key) error {
+	})
+	s.BeforeSave.Set(func(_ context.Context, key chunk.Key) error {
 		s.keys.Store(key, nil)
 		return nil
-	}
-	s.IsDamaged = func(key chunk.Key, index int) bool {
+	})
+	s.IsDamaged.Set(func(key chunk.Key, index int) bool {
 		indexes, isDamaged := s.damagedBlocks.Load(key)
 		return isDamaged && slices.Contains(indexes.([]int), index)
-	}
+	})
 	return s
 }
 

@@ -78,7 +78,7 @@ func TestEmptySearchDoesNotHideLaterParity(t *testing.T) {
 		resolver := files.NewResolver(f, 0)
 		reader := must(resolver.Open(t.Context(), must(resolver.Stat(t.Context(), f.CID, ""))))
 		defer reader.Close()
-		f.BeforeFetch = nil // Absent chunks are denied at once.
+		f.BeforeFetch.Set(nil) // Absent chunks are denied at once.
 		if _, err := reader.ReadAt(make([]byte, 10), 0); !errors.Is(err, download.ErrNotFound) {
 			t.Fatalf("without lists, got %v", err)
 		}
@@ -127,12 +127,12 @@ func TestParityReplacementReportsUnavailableLists(t *testing.T) {
 	page := must(parity.DecodeList(lists[0])).Pages[0]
 	for name, copies := range map[string][]chunk.Key{"list": {store.Add(lists[0]), store.Add(lists[1])}, "page": {page[0].Key, page[1].Key}} {
 		for unavailableCount, expected := range []error{nil, nil, download.ErrTimeout} {
-			store.BeforeFetch = func(_ context.Context, request download.Request) error {
+			store.BeforeFetch.Set(func(_ context.Context, request download.Request) error {
 				if slices.Contains(copies[:unavailableCount], request.Key) {
 					return download.ErrTimeout
 				}
 				return nil
-			}
+			})
 			if _, err := audit.ReplaceBlockedParity(t.Context(), files.NewResolver(store, 0), scope, nil, store, ingest.PutOptions{}); !errors.Is(err, expected) {
 				t.Errorf("with %d copies of a %s unavailable, got %v, expected %v", unavailableCount, name, err, expected)
 			}
@@ -158,11 +158,11 @@ func TestRepeatedParityReplacementSavesTheAbsentCopyOfItsList(t *testing.T) {
 		absent := must(store.FindParityLists(t.Context(), query))[0]
 		store.Remove(absent.Key)
 
-		store.BeforeSave = func(context.Context, chunk.Key) error { return download.ErrTimeout }
+		store.BeforeSave.Set(func(context.Context, chunk.Key) error { return download.ErrTimeout })
 		if _, err := replaceParity(); !errors.Is(err, download.ErrTimeout) {
 			t.Errorf("got %v while saves fail, expected download.ErrTimeout", err)
 		}
-		store.BeforeSave = nil
+		store.BeforeSave.Set(nil)
 		for _, expectedBytes := range []int{absent.Size, 0} {
 			savedBytes := must(replaceParity())
 			if _, isStored := store.Get(absent.Key); !isStored || savedBytes != int64(expectedBytes) {

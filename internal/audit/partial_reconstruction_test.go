@@ -132,12 +132,12 @@ func TestKeepGoingWritesTheFilesThatParityStillCovers(t *testing.T) {
 func TestKeepGoingWritesTheIntactFilesOfAPack(t *testing.T) {
 	store, data := new(filestest.Store), filestest.MakeData(10*chunk.BlockSize, 4)
 	cid := contenttest.PutContents(t, store, map[string][]byte{"a": data[:4*chunk.BlockSize], "b": data[4*chunk.BlockSize:]})
-	store.BeforeBlock = func(_ context.Context, _ chunk.Key, index int) error {
+	store.BeforeBlock.Set(func(_ context.Context, _ chunk.Key, index int) error {
 		if index == 9 {
 			return download.ErrTimeout
 		}
 		return nil
-	}
+	})
 	var skipped []string
 	destination := filepath.Join(t.TempDir(), "output")
 	_, err := output.GetPath(t.Context(), store, cid, destination, output.GetOptions{OnSkip: func(path string, _ error) { skipped = append(skipped, path) }})
@@ -161,19 +161,19 @@ func TestReconstructionWaitsForASlowMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := contenttest.PutProtectedFile(t)
 		f.RemoveAll(f.Members[0], f.Parity[0])
-		failAbsent := f.BeforeFetch
-		f.BeforeFetch = func(ctx context.Context, request download.Request) error {
+		failAbsent := f.BeforeFetch.Get()
+		f.BeforeFetch.Set(func(ctx context.Context, request download.Request) error {
 			if request.Key == f.Members[5].Key {
 				request.OnLate()
 			}
 			return failAbsent(ctx, request)
-		}
-		f.BeforeBlock = func(ctx context.Context, key chunk.Key, _ int) error {
+		})
+		f.BeforeBlock.Set(func(ctx context.Context, key chunk.Key, _ int) error {
 			if key == f.Members[5].Key {
 				rpc.Sleep(ctx, time.Minute/chunk.MaxBlockCount)
 			}
 			return ctx.Err()
-		}
+		})
 		f.Download(t)
 	})
 }

@@ -13,11 +13,12 @@ import (
 func TestNodeStopsDuringAFetch(t *testing.T) {
 	started, release := make(chan struct{}), make(chan struct{})
 	defer close(release)
-	store := &filestest.Store{BeforeFetch: func(context.Context, download.Request) error {
+	store := new(filestest.Store)
+	store.BeforeFetch.Set(func(context.Context, download.Request) error {
 		close(started)
 		<-release
 		return nil
-	}}
+	})
 	client, server := startServer(t, store, map[string]Handler{})
 	results := client.StartFetch(t.Context(), download.Request{Size: 1})
 	<-started

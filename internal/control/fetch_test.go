@@ -19,12 +19,13 @@ import (
 func TestFailedFetchDeliversBlocksThatAResumedOneKeeps(t *testing.T) {
 	const receivedBlockCount = 100
 	var hasFailed atomic.Bool
-	store := &filestest.Store{BeforeBlock: func(_ context.Context, _ chunk.Key, index int) error {
+	store := new(filestest.Store)
+	store.BeforeBlock.Set(func(_ context.Context, _ chunk.Key, index int) error {
 		if index == receivedBlockCount && !hasFailed.Swap(true) {
 			return download.ErrTimeout
 		}
 		return nil
-	}}
+	})
 	client, _ := startServer(t, store, map[string]Handler{})
 	data := make([]byte, chunk.MaxSize-1)
 	_, _ = rand.Read(data)

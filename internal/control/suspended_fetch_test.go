@@ -15,7 +15,7 @@ func TestMissingChunksDoNotBlockTheirStream(t *testing.T) {
 	store, holderReturned := new(filestest.Store), make(chan struct{})
 	missingData := bytes.Repeat([]byte{1}, chunk.MaxSize)
 	missingKey, healthyKey := store.Add(missingData), store.Add(make([]byte, chunk.MaxSize))
-	store.BeforeFetch = func(ctx context.Context, request download.Request) error {
+	store.BeforeFetch.Set(func(ctx context.Context, request download.Request) error {
 		if request.Key != missingKey {
 			return nil
 		}
@@ -27,7 +27,7 @@ func TestMissingChunksDoNotBlockTheirStream(t *testing.T) {
 		case <-ctx.Done():
 		}
 		return ctx.Err()
-	}
+	})
 	client, _ := startServer(t, store, map[string]Handler{})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
 )
 
 type testChunk struct {
@@ -151,12 +152,12 @@ func TestOpenLocksShrinksAndKeepsOtherFiles(t *testing.T) {
 // faultyFS calls beforeOpen, if it is set, and fails with its error.
 type faultyFS struct {
 	disk.FS
-	beforeOpen func() error
+	beforeOpen filestest.Hook[func() error]
 }
 
 func (f *faultyFS) OpenFile(path string, flag int, mode fs.FileMode) (disk.File, error) {
-	if f.beforeOpen != nil {
-		if err := f.beforeOpen(); err != nil {
+	if beforeOpen := f.beforeOpen.Get(); beforeOpen != nil {
+		if err := beforeOpen(); err != nil {
 			return nil, err
 		}
 	}
@@ -169,10 +170,10 @@ func TestHungDiskIsBypassed(t *testing.T) {
 		cache, r := openCache(t, fileSystem, t.TempDir(), MinLimit), c.getRange(0, chunk.MaxBlockCount)
 		c.write(cache, r)
 		resumed := make(chan struct{})
-		fileSystem.beforeOpen = func() error {
+		fileSystem.beforeOpen.Set(func() error {
 			<-resumed
 			return syscall.EINTR
-		}
+		})
 		startTime := time.Now()
 		for range 100 {
 			if c.read(t, cache, r) {
@@ -184,7 +185,8 @@ func TestHungDiskIsBypassed(t *testing.T) {
 			t.Errorf("100 reads took %v, expected one timeout for each read that the disk may hold", elapsed)
 		}
 		synctest.Wait()
-		if fileSystem.beforeOpen = nil; !c.read(t, cache, r) {
+		fileSystem.beforeOpen.Set(nil)
+		if !c.read(t, cache, r) {
 			t.Error("the file is absent after the disk has resumed")
 		}
 	})
@@ -196,9 +198,9 @@ func TestFullDiskEvictsTheOldestFiles(t *testing.T) {
 	for index := range 4 {
 		c.write(cache, c.getRange(index, 1))
 	}
-	fileSystem.beforeOpen = func() error { return syscall.ENOSPC }
+	fileSystem.beforeOpen.Set(func() error { return syscall.ENOSPC })
 	c.write(cache, c.getRange(4, 1))
-	fileSystem.beforeOpen = nil
+	fileSystem.beforeOpen.Set(nil)
 	for index, expected := range []bool{false, false, true, true, false} {
 		if actual := c.read(t, cache, c.getRange(index, 1)); actual != expected {
 			t.Errorf("block %d: got %t, expected %t", index, actual, expected)

@@ -140,10 +140,11 @@ func TestStalledTransfersBlockNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, data, memory := filestest.NewDelayedStore(), filestest.MakeData(4*chunk.MaxSize, 4), files.NewMemory(files.MinMemoryLimit)
 		cid := contenttest.PutBytes(t, store, data).CID
-		stalled := &filestest.Store{BeforeSave: func(ctx context.Context, _ chunk.Key) error {
+		stalled := new(filestest.Store)
+		stalled.BeforeSave.Set(func(ctx context.Context, _ chunk.Key) error {
 			<-ctx.Done()
 			return ctx.Err()
-		}}
+		})
 		for range 4 {
 			go func() {
 				_, _ = ingest.PutReader(t.Context(), stalled, bytes.NewReader(data), ingest.PutOptions{Memory: memory})

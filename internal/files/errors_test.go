@@ -24,7 +24,7 @@ func TestFailedFetchIsNeverTheEndOfTheFile(t *testing.T) {
 	for _, cause := range []error{io.EOF, filestest.ErrConnectionLost} {
 		store := new(filestest.Store)
 		reader := openReader(t, store, addRepeatedFile(store, 2))
-		store.BeforeFetch = func(context.Context, download.Request) error { return cause }
+		store.BeforeFetch.Set(func(context.Context, download.Request) error { return cause })
 		_, readErr := reader.Read(make([]byte, 1))
 		_, readAtErr := reader.ReadAt(make([]byte, 1), 0)
 		_, writeToErr := reader.WriteTo(io.Discard)

@@ -75,7 +75,8 @@ func TestSlowChunkDoesNotBlockTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mutex sync.Mutex
 		var inFlight, maxInFlight, startedCount int
-		store := &filestest.Store{BeforeFetch: func(context.Context, download.Request) error {
+		store := new(filestest.Store)
+		store.BeforeFetch.Set(func(context.Context, download.Request) error {
 			mutex.Lock()
 			inFlight, startedCount = inFlight+1, startedCount+1
 			maxInFlight = max(maxInFlight, inFlight)
@@ -89,7 +90,7 @@ func TestSlowChunkDoesNotBlockTheWindow(t *testing.T) {
 			defer mutex.Unlock()
 			inFlight--
 			return nil
-		}}
+		})
 		start := time.Now()
 		must(output.GetTo(t.Context(), store, contenttest.PutBytes(t, store, filestest.MakeData(36*chunk.MaxSize, 1)).CID, discardFile{}, output.GetOptions{}))
 		if elapsed := time.Since(start); elapsed != time.Minute+time.Second || maxInFlight != 32 {
@@ -106,12 +107,13 @@ func TestSlowChunkDoesNotBlockTheWindow(t *testing.T) {
 
 func TestFetchErrorsKeepTheirType(t *testing.T) {
 	for _, expected := range []error{download.ErrNotFound, download.ErrTimeout} {
-		store := &filestest.Store{BeforeFetch: func(_ context.Context, request download.Request) error {
+		store := new(filestest.Store)
+		store.BeforeFetch.Set(func(_ context.Context, request download.Request) error {
 			if request.Size == chunk.MaxSize {
 				return expected
 			}
 			return nil
-		}}
+		})
 		cid := addRepeatedFile(store, 30)
 		_, getErr := output.GetTo(t.Context(), store, cid, discardFile{}, output.GetOptions{})
 		_, readErr := io.Copy(io.Discard, openReader(t, store, cid))
@@ -168,10 +170,11 @@ func TestRangeFetchesOnlyItsBlocks(t *testing.T) {
 
 func TestCanceledCallerDoesNotFailAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := &filestest.Store{BeforeFetch: func(context.Context, download.Request) error {
+		store := new(filestest.Store)
+		store.BeforeFetch.Set(func(context.Context, download.Request) error {
 			time.Sleep(time.Minute)
 			return nil
-		}}
+		})
 		resolver, cid := files.NewResolver(store, 0), addRepeatedFile(store, 2)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()

@@ -62,13 +62,13 @@ func (p *smallFileTree) GetBlocked(context.Context, ...chunk.Key) ([]takedown.Ra
 
 // scheduleTakedown takes failedFileName down during the first fetch of the block at triggerIndex, which then times out.
 func (p *smallFileTree) scheduleTakedown(triggerIndex int) {
-	p.BeforeBlock = func(ctx context.Context, key chunk.Key, index int) error {
+	p.BeforeBlock.Set(func(ctx context.Context, key chunk.Key, index int) error {
 		if key != p.packKey || index != triggerIndex || p.isTakenDown.Swap(true) {
 			return nil
 		}
 		rpc.Sleep(ctx, download.DefaultTimeout)
 		return download.ErrTimeout
-	}
+	})
 }
 
 // readInOrder expects only failedFileName to fail, with expectedErr. It returns the longest read of another file.
@@ -92,9 +92,9 @@ func (p *smallFileTree) readInOrder(t *testing.T, view fs.FS, expectedErr error)
 func TestDamagedBlockInAPrefetchFailsNoOtherFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tree := putSmallFileTree(t)
-		tree.IsDamaged = func(key chunk.Key, index int) bool {
+		tree.IsDamaged.Set(func(key chunk.Key, index int) bool {
 			return key == tree.packKey && index == tree.failedOffset/chunk.BlockSize+1
-		}
+		})
 		if duration := tree.readInOrder(t, files.NewResolver(tree, 0).FS(t.Context(), tree.cid), download.ErrTimeout); duration > time.Second {
 			t.Errorf("an intact file took %v, expected at most 1 s", duration)
 		}
@@ -167,7 +167,7 @@ func TestDownloadAfterAnOutageFetchesEachChunkOnce(t *testing.T) {
 		cid := contenttest.PutContents(t, store, map[string][]byte{"file": data})
 		outageEnd := time.Now().Add(time.Second)
 		var laterFetchCount atomic.Int64
-		store.BeforeFetch = func(ctx context.Context, request download.Request) error {
+		store.BeforeFetch.Set(func(ctx context.Context, request download.Request) error {
 			if request.Size != chunk.MaxSize {
 				return nil
 			}
@@ -177,7 +177,7 @@ func TestDownloadAfterAnOutageFetchesEachChunkOnce(t *testing.T) {
 			}
 			rpc.Sleep(ctx, time.Until(outageEnd))
 			return download.ErrTimeout
-		}
+		})
 		store.BlockCount.Store(0)
 		must(output.GetPath(t.Context(), store, cid, filepath.Join(t.TempDir(), "output"), output.GetOptions{}))
 		if size := store.BlockCount.Load() * chunk.BlockSize; 2*size > 3*int64(len(data)) {
@@ -206,14 +206,14 @@ func TestDownloadWaitsOnceForAPausedNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tree, startTime := putSmallFileTree(t), time.Now()
 		store := &pausedStore{Store: tree.Store}
-		store.BeforeFetch = func(ctx context.Context, request download.Request) error {
+		store.BeforeFetch.Set(func(ctx context.Context, request download.Request) error {
 			if request.Key != tree.packKey {
 				return nil
 			}
 			rpc.Sleep(ctx, download.DefaultTimeout)
 			store.isPaused.Store(true)
 			return fmt.Errorf("%w: %w", download.ErrTimeout, download.ErrNodeUnresponsive)
-		}
+		})
 		_, err := output.GetPath(t.Context(), store, tree.cid, filepath.Join(t.TempDir(), "output"), output.GetOptions{})
 		if !errors.Is(err, download.ErrTimeout) || time.Since(startTime) > download.DefaultTimeout {
 			t.Errorf("got %v after %v, expected ErrTimeout after %v", err, time.Since(startTime), download.DefaultTimeout)

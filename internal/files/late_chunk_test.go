@@ -24,19 +24,19 @@ func delayShards(f contenttest.ProtectedFile, blockTime time.Duration, shards ..
 	isSlow := func(key chunk.Key) bool {
 		return slices.ContainsFunc(shards, func(shard parity.Ref) bool { return shard.Key == key })
 	}
-	f.BeforeFetch = func(ctx context.Context, request download.Request) error {
+	f.BeforeFetch.Set(func(ctx context.Context, request download.Request) error {
 		if isSlow(request.Key) {
 			time.AfterFunc(500*time.Millisecond, request.OnLate)
 		}
 		rpc.Sleep(ctx, filestest.TestRoundTrip)
 		return nil
-	}
-	f.BeforeBlock = func(ctx context.Context, key chunk.Key, _ int) error {
+	})
+	f.BeforeBlock.Set(func(ctx context.Context, key chunk.Key, _ int) error {
 		if isSlow(key) {
 			rpc.Sleep(ctx, blockTime)
 		}
 		return ctx.Err()
-	}
+	})
 }
 
 // requireCost fails unless read takes at most maxTime and fetches at most maxBytes.

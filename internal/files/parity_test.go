@@ -73,18 +73,18 @@ func TestEveryInterfaceReconstructsLostChunks(t *testing.T) {
 func TestDownloadFetchesParityOnlyForBlocksThatHaveNotArrived(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := contenttest.PutProtectedFile(t)
-		f.BeforeFetch = func(_ context.Context, request download.Request) error {
+		f.BeforeFetch.Set(func(_ context.Context, request download.Request) error {
 			if request.Key == f.Members[5].Key {
 				time.AfterFunc(time.Second, request.OnLate)
 			}
 			return nil
-		}
-		f.BeforeBlock = func(ctx context.Context, key chunk.Key, index int) error {
+		})
+		f.BeforeBlock.Set(func(ctx context.Context, key chunk.Key, index int) error {
 			if key == f.Members[5].Key && index >= 200 {
 				rpc.Sleep(ctx, time.Second)
 			}
 			return ctx.Err()
-		}
+		})
 		elapsed := f.Download(t)
 		// Parity replaces the 56 blocks that had not arrived.
 		if extraCount := int(f.BlockCount.Swap(0)) - chunk.CountBlocks(len(f.Data)); elapsed > 2*time.Second || extraCount > 5 {
@@ -165,12 +165,13 @@ func TestShortFileProtectsTheChunksThatItsBudgetCovers(t *testing.T) {
 func TestRefusedParityDoesNotFailTheUpload(t *testing.T) {
 	data, plain := contenttest.GetProtectedData()[:parity.MinFileSize], new(filestest.Store)
 	expected := must(ingest.PutReader(t.Context(), plain, bytes.NewReader(data), ingest.PutOptions{OmitParity: true}))
-	store := &filestest.Store{BeforeSave: func(_ context.Context, key chunk.Key) error {
+	store := new(filestest.Store)
+	store.BeforeSave.Set(func(_ context.Context, key chunk.Key) error {
 		if _, isContent := plain.Get(key); !isContent {
 			return upload.ErrRefused
 		}
 		return nil
-	}}
+	})
 	if result := contenttest.PutBytes(t, store, data); result.CID != expected.CID || !errors.Is(result.ParityErr, upload.ErrRefused) {
 		t.Fatalf("got %+v", result)
 	}

@@ -20,7 +20,7 @@ func TestPrefetchEndsAfterItsTraversal(t *testing.T) {
 	cid := contenttest.PutTree(t, store, filestest.MakeWideTree(100, 50_000).Create(t))
 	synctest.Test(t, func(t *testing.T) {
 		resolver := files.NewResolver(store, 0)
-		store.BeforeFetch = func(ctx context.Context, request download.Request) error {
+		store.BeforeFetch.Set(func(ctx context.Context, request download.Request) error {
 			if request.Stream == resolver.GetPrefetchStreamID() {
 				select {
 				case <-ctx.Done():
@@ -28,7 +28,7 @@ func TestPrefetchEndsAfterItsTraversal(t *testing.T) {
 				}
 			}
 			return nil
-		}
+		})
 		readCount := 0
 		for item, err := range resolver.Walk(t.Context(), must(resolver.Stat(t.Context(), cid, ""))) {
 			if !must(item, err).IsDirectory() && readCount < files.MinRunLength {

@@ -25,13 +25,13 @@ func TestCallIgnoresDenialThatBeganBeforeIt(t *testing.T) {
 			store := new(filestest.Store)
 			cid := must(ingest.PutReader(t.Context(), store, bytes.NewReader(filestest.MakeData(chunk.MaxSize+1, 1)), ingest.PutOptions{OmitParity: true})).CID
 			savedAt := time.Now().Add(time.Second)
-			store.BeforeFetch = func(ctx context.Context, request download.Request) error {
+			store.BeforeFetch.Set(func(ctx context.Context, request download.Request) error {
 				if time.Now().Before(savedAt) && (request.Key == cid.Key) == isRootDenied {
 					rpc.Sleep(ctx, 25*time.Second)
 					return download.ErrNotFound
 				}
 				return nil
-			}
+			})
 			resolver := files.NewResolver(store, 0)
 			readByte := func() error {
 				item, err := resolver.Stat(t.Context(), cid, "")
@@ -54,12 +54,12 @@ func TestStreamRetriesFailedReadAhead(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			store := new(filestest.Store)
 			reader, outageEnd := openReader(t, store, contenttest.PutBytes(t, store, filestest.MakeData(chunk.MaxSize+1, 1)).CID), time.Now().Add(time.Second)
-			store.BeforeFetch = func(_ context.Context, request download.Request) error {
+			store.BeforeFetch.Set(func(_ context.Context, request download.Request) error {
 				if request.Size == 1 && time.Now().Before(outageEnd) {
 					return failure
 				}
 				return nil
-			}
+			})
 			reader.SetReadAheadLimit(reader.Size())
 			must(reader.Read(make([]byte, 1)))
 			time.Sleep(2 * time.Second)

@@ -18,13 +18,13 @@ func TestUnavailableRawChunksDelayNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := new(filestest.Store)
 		healthy, resolver := contenttest.PutBytes(t, store, []byte("a")).CID, files.NewMemory(files.MinMemoryLimit).NewResolver(store, 0)
-		store.BeforeFetch = func(ctx context.Context, request download.Request) error {
+		store.BeforeFetch.Set(func(ctx context.Context, request download.Request) error {
 			if request.Key != healthy.Key {
 				request.OnMissing()
 				<-ctx.Done()
 			}
 			return nil
-		}
+		})
 		for index := range byte(16) {
 			go func() { _, _ = resolver.Stat(t.Context(), manifest.CID{Key: chunk.Key{index}}, "") }()
 		}

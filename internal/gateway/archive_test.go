@@ -65,7 +65,7 @@ func TestArchiveWithAnUnavailablePageIsInvalid(t *testing.T) {
 	target := putTree(t, store, buildContents(6000, 0))
 	resolver := files.NewResolver(store, 0)
 	sendRequest(New(Config{Resolver: resolver}), http.MethodGet, fmt.Sprintf("%s/%090d", target, 0)) // Caches the first page.
-	store.BeforeFetch = func(context.Context, download.Request) error { return download.ErrTimeout }
+	store.BeforeFetch.Set(func(context.Context, download.Request) error { return download.ErrTimeout })
 	defer func() {
 		if recover() == nil || recorder.Body.Len() == 0 || passesForComplete(recorder.Body.Bytes()) {
 			t.Errorf("%d bytes with status %d, expected an aborted stream that tar rejects", recorder.Body.Len(), recorder.Code)

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"path"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -21,20 +20,12 @@ func TestRcloneGetsAnErrorStatusForAFailureInTheFirst100KiB(t *testing.T) {
 	store, data := new(filestest.Store), generateData(600_000)
 	target := strings.Replace(putTree(t, store, map[string]string{"a.txt": string(data)}), "/lumen/", "/list/", 1) + "/a.txt"
 	handler := New(Config{Resolver: files.NewResolver(store, 0)})
-	// A canceled read-ahead can call the hook after its response has ended, so the hook is set once.
-	var isFailing atomic.Bool
-	store.BeforeFetch = func(context.Context, download.Request) error {
-		if isFailing.Load() {
-			return download.ErrTimeout
-		}
-		return nil
-	}
 	sendRequest(handler, http.MethodHead, target) // Caches the first block.
-	isFailing.Store(true)
+	store.BeforeFetch.Set(func(context.Context, download.Request) error { return download.ErrTimeout })
 	if response := sendRequest(handler, http.MethodGet, target, "User-Agent", rcloneAgent); response.Code != http.StatusGatewayTimeout {
 		t.Errorf("status %d with %d bytes, expected 504", response.Code, response.Body.Len())
 	}
-	isFailing.Store(false)
+	store.BeforeFetch.Set(nil)
 	if response := sendRequest(handler, http.MethodGet, target, "User-Agent", rcloneAgent); response.Body.String() != string(data) {
 		t.Errorf("status %d with %d wrong bytes", response.Code, response.Body.Len())
 	}
@@ -59,12 +50,12 @@ func TestCurlGetsNoBodyForAFailedConditionOrRange(t *testing.T) {
 func TestRangeOfANameWithAPlaceholderTypeIsNotCached(t *testing.T) {
 	store, data := new(filestest.Store), generateData(2*chunk.MaxSize)
 	root, _ := manifest.ParseCID(path.Base(putFile(t, store, data)))
-	store.BeforeFetch = func(_ context.Context, request download.Request) error {
+	store.BeforeFetch.Set(func(_ context.Context, request download.Request) error {
 		if request.Key == chunk.Sum(data[:chunk.MaxSize]) {
 			return download.ErrTimeout
 		}
 		return nil
-	}
+	})
 	handler := New(Config{Resolver: files.NewResolver(store, 0), Catalog: &editionCatalog{roots: []manifest.CID{root}}})
 	response := sendRequest(handler, http.MethodGet, "/lumen/test/site", "Range", "bytes=-10")
 	if response.Code != http.StatusPartialContent || response.Header().Get("Cache-Control") != "no-store" {

@@ -57,11 +57,11 @@ func TestDiskCacheReplacesHoldersButNotVerificationOrTakedowns(t *testing.T) {
 		}
 
 		// A client that has met no peer knows of no takedown.
-		store.BeforeFetch = func(context.Context, download.Request) error { return download.ErrTimeout }
+		store.BeforeFetch.Set(func(context.Context, download.Request) error { return download.ErrTimeout })
 		if status, _ := readAfterRestart(0, len(data)); status != http.StatusGatewayTimeout {
 			t.Errorf("status %d without contact with the network, expected 504", status)
 		}
-		store.BeforeFetch = nil
+		store.BeforeFetch.Set(nil)
 
 		store.blocked = []takedown.Ranges{takedown.NewRanges([]takedown.Range{takedown.NewRange(chunk.Sum(data[:chunk.MaxSize]), 0, chunk.MaxSize)})}
 		if status, _ := readAfterRestart(0, len(data)); status != http.StatusUnavailableForLegalReasons {

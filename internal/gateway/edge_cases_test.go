@@ -64,12 +64,12 @@ func TestListingWithALinkIntoALostManifest(t *testing.T) {
 	requests := store.TakeRequests()
 	// A canceled fetch of one case can still run during the next.
 	var currentErr atomic.Pointer[error]
-	store.BeforeFetch = func(_ context.Context, request download.Request) error {
+	store.BeforeFetch.Set(func(_ context.Context, request download.Request) error {
 		if request.Key == requests[len(requests)-1].Key {
 			return *currentErr.Load()
 		}
 		return nil
-	}
+	})
 	for _, fetchErr := range []error{download.ErrTimeout, download.ErrNotFound} {
 		currentErr.Store(&fetchErr)
 		handler, target := New(Config{Resolver: files.NewResolver(store, 0)}), "/lumen/"+result.CID.String()+"/a/"

@@ -217,12 +217,12 @@ func TestArchiveHoldsExactlyTheSubtree(t *testing.T) {
 func TestErrorsHaveTheirStatusAndAreNotCached(t *testing.T) {
 	store, data := new(filestest.Store), generateData(chunk.MaxSize+1)
 	root, file := putTree(t, store, map[string]string{"a": "a"}), putFile(t, store, data)
-	store.BeforeFetch = func(_ context.Context, request download.Request) error {
+	store.BeforeFetch.Set(func(_ context.Context, request download.Request) error {
 		if request.Key == chunk.Sum(data[:chunk.MaxSize]) {
 			return download.ErrTimeout
 		}
 		return nil
-	}
+	})
 	handler := New(Config{Resolver: files.NewResolver(store, 0)})
 	for target, expected := range map[string]int{
 		"/lumen/nonsense":                     400,
@@ -249,12 +249,12 @@ func TestErrorsHaveTheirStatusAndAreNotCached(t *testing.T) {
 func TestFailureInsideTheBodyBreaksTheConnection(t *testing.T) {
 	store, data := new(filestest.Store), generateData(chunk.MaxSize+1)
 	target := putFile(t, store, data)
-	store.BeforeFetch = func(_ context.Context, request download.Request) error {
+	store.BeforeFetch.Set(func(_ context.Context, request download.Request) error {
 		if request.Size == 1 {
 			return download.ErrNotFound
 		}
 		return nil
-	}
+	})
 	server := httptest.NewServer(New(Config{Resolver: files.NewResolver(store, 0)}))
 	defer server.Close()
 	response, err := server.Client().Get(server.URL + target)
@@ -269,10 +269,11 @@ func TestFailureInsideTheBodyBreaksTheConnection(t *testing.T) {
 
 func TestLimitsRejectAndCanceledRequestsFreeTheirSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := &filestest.Store{BeforeFetch: func(ctx context.Context, _ download.Request) error {
+		store := new(filestest.Store)
+		store.BeforeFetch.Set(func(ctx context.Context, _ download.Request) error {
 			<-ctx.Done()
 			return ctx.Err()
-		}}
+		})
 		handler := New(Config{Resolver: files.NewResolver(store, 0), MaxRequests: 4, MaxClientRequests: 1})
 		for range 2 {
 			ctx, cancel := context.WithCancel(t.Context())

@@ -118,7 +118,8 @@ func TestSiteServesOnlyItsOwnTree(t *testing.T) {
 }
 
 func TestErrorsRevealNothingOfTheServer(t *testing.T) {
-	store := &filestest.Store{BeforeFetch: func(context.Context, download.Request) error { return errors.New("dial /private/socket") }}
+	store := new(filestest.Store)
+	store.BeforeFetch.Set(func(context.Context, download.Request) error { return errors.New("dial /private/socket") })
 	for _, accept := range []string{"*/*", "text/html"} {
 		response := sendRequest(New(Config{Resolver: files.NewResolver(store, 0)}), http.MethodGet, "/lumen/"+manifest.CID{}.String()+"/%3Cscript%3E", "Accept", accept)
 		if body := response.Body.String(); response.Code != 502 || strings.Contains(body, "/private") || strings.Contains(body, "<script>") {

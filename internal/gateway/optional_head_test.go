@@ -18,12 +18,12 @@ func TestRangeDoesNotNeedTheFirstChunk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, data := new(filestest.Store), generateData(2*chunk.MaxSize)
 		target, lostKey := putFile(t, store, data), chunk.Sum(data[:chunk.MaxSize])
-		store.BeforeFetch = func(ctx context.Context, request download.Request) error {
+		store.BeforeFetch.Set(func(ctx context.Context, request download.Request) error {
 			if request.Key == lostKey {
 				<-ctx.Done()
 			}
 			return ctx.Err()
-		}
+		})
 		handler := New(Config{Resolver: files.NewResolver(store, 0)})
 		for query, expectedType := range map[string]string{"": "application/octet-stream", "?filename=a.txt": "text/plain"} {
 			response := sendRequest(handler, http.MethodGet, target+query, "Range", fmt.Sprintf("bytes=%d-", len(data)-10))

@@ -105,7 +105,7 @@ func TestUnavailableFirstPartIsAnErrorStatus(t *testing.T) {
 	store := new(filestest.Store)
 	target, handler := putFile(t, store, generateData(chunk.MaxSize+1))+"?filename=a.iso", New(Config{Resolver: files.NewResolver(store, 0)})
 	sendRequest(handler, http.MethodHead, target)
-	store.BeforeFetch = func(context.Context, download.Request) error { return download.ErrTimeout }
+	store.BeforeFetch.Set(func(context.Context, download.Request) error { return download.ErrTimeout })
 	if response := sendRequest(handler, http.MethodGet, target, "Range", "bytes=0-1,5-6"); response.Code != http.StatusGatewayTimeout {
 		t.Errorf("status %d, expected 504", response.Code)
 	}

@@ -34,7 +34,8 @@ func TestPutReturnsWhileItsInputBlocks(t *testing.T) {
 		if _, err := ingest.PutReader(ctx, new(filestest.Store), input, ingest.PutOptions{}); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("got %v, expected the context's error", err)
 		}
-		refusing := &filestest.Store{BeforeSave: func(context.Context, chunk.Key) error { return upload.ErrRefused }}
+		refusing := new(filestest.Store)
+		refusing.BeforeSave.Set(func(context.Context, chunk.Key) error { return upload.ErrRefused })
 		_, err := ingest.PutReader(t.Context(), refusing, io.MultiReader(bytes.NewReader(filestest.MakeData(chunk.MaxSize, 1)), input), ingest.PutOptions{})
 		if !errors.Is(err, upload.ErrRefused) {
 			t.Fatalf("got %v, expected the refusal", err)
@@ -44,10 +45,11 @@ func TestPutReturnsWhileItsInputBlocks(t *testing.T) {
 
 func TestEachRefusedChunkIsReportedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := &filestest.Store{BeforeSave: func(ctx context.Context, key chunk.Key) error {
+		store := new(filestest.Store)
+		store.BeforeSave.Set(func(ctx context.Context, key chunk.Key) error {
 			rpc.Sleep(ctx, time.Duration(1+int(key[0]))*time.Second)
 			return cmp.Or[error](context.Cause(ctx), &upload.RefusedError{Key: key, Reason: "full"})
-		}}
+		})
 		data := filestest.MakeData(4*chunk.MaxSize, 1)
 		_, err := ingest.PutReader(t.Context(), earlyStore{store}, bytes.NewReader(data), ingest.PutOptions{})
 		for part := range slices.Chunk(data, chunk.MaxSize) {
@@ -78,13 +80,14 @@ func TestManifestWaitsForItsChunks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		data := filestest.MakeData(2*chunk.MaxSize+1, 2)
 		root := contenttest.PutBytes(t, new(filestest.Store), data).CID
-		store := &filestest.Store{BeforeSave: func(_ context.Context, key chunk.Key) error {
+		store := new(filestest.Store)
+		store.BeforeSave.Set(func(_ context.Context, key chunk.Key) error {
 			if key == chunk.Sum(data[:chunk.MaxSize]) {
 				time.Sleep(time.Minute)
 				return upload.ErrRefused
 			}
 			return nil
-		}}
+		})
 		for _, saver := range []ingest.Saver{store, earlyStore{store}} {
 			_, err := ingest.PutReader(t.Context(), saver, bytes.NewReader(data), ingest.PutOptions{})
 			if _, isSaved := store.Get(root.Key); !errors.Is(err, upload.ErrRefused) || isSaved {
@@ -97,10 +100,11 @@ func TestManifestWaitsForItsChunks(t *testing.T) {
 // An errgroup cancels its context with the error of the first upload that fails.
 func TestUploadCanceledByAnotherRefusalFails(t *testing.T) {
 	ctx, cancel := context.WithCancelCause(t.Context())
-	store := &filestest.Store{BeforeSave: func(context.Context, chunk.Key) error {
+	store := new(filestest.Store)
+	store.BeforeSave.Set(func(context.Context, chunk.Key) error {
 		cancel(upload.ErrRefused)
 		return ctx.Err()
-	}}
+	})
 	if result, err := ingest.PutReader(ctx, store, strings.NewReader("unsaved"), ingest.PutOptions{}); !errors.Is(err, upload.ErrRefused) {
 		t.Fatalf("got %s, %v, expected the context's cause", result.CID, err)
 	}

@@ -117,12 +117,12 @@ func TestInterruptedGetKeepsItsBlocks(t *testing.T) {
 			cid := putTree(t, store, source)
 			must(GetPath(t.Context(), store, cid, output+"-reference", GetOptions{}))
 			totalBlockCount := store.BlockCount.Swap(0)
-			store.BeforeBlock = func(ctx context.Context, _ chunk.Key, index int) error {
+			store.BeforeBlock.Set(func(ctx context.Context, _ chunk.Key, index int) error {
 				if index >= receivedBlockCount {
 					<-ctx.Done()
 				}
 				return ctx.Err()
-			}
+			})
 			ctx, cancel := context.WithCancel(t.Context())
 			go func() { _, _ = GetPath(ctx, store, cid, output, GetOptions{}) }()
 			resumedOutput := output
@@ -136,7 +136,7 @@ func TestInterruptedGetKeepsItsBlocks(t *testing.T) {
 			cancel()
 			synctest.Wait()
 
-			store.BeforeBlock = nil
+			store.BeforeBlock.Set(nil)
 			var writtenBytes int64
 			size := must(GetPath(t.Context(), store, cid, resumedOutput, GetOptions{OnProgress: func(written, _ int64) { writtenBytes = written }}))
 			requireSameTree(t, resumedOutput, source)

@@ -31,13 +31,13 @@ func TestGetResumesAndRepairsPartialOutput(t *testing.T) {
 	// The last chunk of the large file fails once everything else is written.
 	missingKey, restWritten := chunk.Sum(large[2*chunk.MaxSize:]), make(chan struct{})
 	var hasFailed atomic.Bool
-	store.BeforeFetch = func(_ context.Context, request download.Request) error {
+	store.BeforeFetch.Set(func(_ context.Context, request download.Request) error {
 		if request.Key == missingKey && !hasFailed.Swap(true) {
 			<-restWritten
 			return download.ErrTimeout
 		}
 		return nil
-	}
+	})
 	_, err := GetPath(t.Context(), store, cid, output, GetOptions{OnProgress: func(written, total int64) {
 		if written == total-chunk.MaxSize {
 			close(restWritten)

@@ -236,12 +236,12 @@ func TestSyncDeletesNothingAfterAnUnavailableChunk(t *testing.T) {
 	}
 	tree["extra"] = "file:extra"
 	for _, lost := range requests {
-		f.store.BeforeFetch = func(_ context.Context, request download.Request) error {
+		f.store.BeforeFetch.Set(func(_ context.Context, request download.Request) error {
 			if request.Key == lost.Key {
 				return download.ErrTimeout
 			}
 			return nil
-		}
+		})
 		for _, f.options.KeepGoing = range []bool{false, true} {
 			if !lost.IsManifest {
 				must(0, os.WriteFile(f.path+"/file", []byte("old"), 0o644))
@@ -263,7 +263,7 @@ func TestInterruptedSyncKeepsTheOldFileAndResumes(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var blockCount atomic.Int64
 	var concurrentSync sync.Once
-	f.store.BeforeBlock = func(ctx context.Context, key chunk.Key, _ int) error {
+	f.store.BeforeBlock.Set(func(ctx context.Context, key chunk.Key, _ int) error {
 		if key != cid.Key && blockCount.Add(1) > chunk.MaxBlockCount {
 			concurrentSync.Do(func() {
 				if _, err := Sync(t.Context(), f.store, cid, f.path, f.options); !errors.Is(err, disk.ErrLocked) {
@@ -274,14 +274,14 @@ func TestInterruptedSyncKeepsTheOldFileAndResumes(t *testing.T) {
 			return context.Canceled
 		}
 		return ctx.Err()
-	}
+	})
 	if _, err := Sync(ctx, f.store, cid, f.path, f.options); !errors.Is(err, context.Canceled) {
 		t.Fatalf("got %v, expected context.Canceled", err)
 	}
 	if content := must(os.ReadFile(f.path + "/large")); !bytes.Equal(content, []byte("old")) {
 		t.Fatalf("the interrupted file has %d bytes, expected its old content", len(content))
 	}
-	f.store.BeforeBlock = nil
+	f.store.BeforeBlock.Set(nil)
 	must(f.runSync(cid))
 	f.requireTree(tree)
 	if blockCount := f.store.BlockCount.Load(); blockCount > chunk.MaxBlockCount+5 {

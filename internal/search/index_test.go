@@ -32,7 +32,7 @@ func (a *fakeArchive) savePagedTree(names ...string) (root manifest.CID, keys []
 
 // withholdChunks makes the fetches of keys time out until restore is called.
 func (a *fakeArchive) withholdChunks(keys ...chunk.Key) (restore func()) {
-	a.BeforeFetch = func(ctx context.Context, request download.Request) (err error) {
+	a.BeforeFetch.Set(func(ctx context.Context, request download.Request) (err error) {
 		var isWithheld bool
 		a.change(func() { isWithheld = slices.Contains(keys, request.Key) })
 		if !isWithheld {
@@ -43,7 +43,7 @@ func (a *fakeArchive) withholdChunks(keys ...chunk.Key) (restore func()) {
 		case <-time.After(download.DefaultTimeout):
 		}
 		return download.ErrTimeout
-	}
+	})
 	return func() { a.change(func() { keys = nil }) }
 }
 
@@ -204,13 +204,13 @@ func TestLargeWorksYieldToANewOne(t *testing.T) {
 		for index, key := range keys {
 			delays[key] = time.Duration(index+1) * 2 * time.Second
 		}
-		a.BeforeFetch = func(ctx context.Context, request download.Request) error {
+		a.BeforeFetch.Set(func(ctx context.Context, request download.Request) error {
 			select {
 			case <-ctx.Done():
 			case <-time.After(delays[request.Key] + time.Millisecond):
 			}
 			return ctx.Err()
-		}
+		})
 		for index := range poolSize {
 			a.publish(fmt.Sprint("p/", index), root)
 		}

@@ -18,16 +18,18 @@ const TestRoundTrip = 100 * time.Millisecond
 
 // NewDelayedStore answers every fetch after one round trip.
 func NewDelayedStore() *Store {
-	return &Store{BeforeFetch: func(ctx context.Context, _ download.Request) error {
+	store := new(Store)
+	store.BeforeFetch.Set(func(ctx context.Context, _ download.Request) error {
 		rpc.Sleep(ctx, TestRoundTrip)
 		return nil
-	}}
+	})
+	return store
 }
 
 // NewFailingStore answers as a network does whose holders of an absent chunk have crashed.
 func NewFailingStore() *Store {
 	store := new(Store)
-	store.BeforeFetch = func(ctx context.Context, request download.Request) error {
+	store.BeforeFetch.Set(func(ctx context.Context, request download.Request) error {
 		rpc.Sleep(ctx, TestRoundTrip)
 		if _, isStored := store.Get(request.Key); isStored {
 			return nil
@@ -35,7 +37,7 @@ func NewFailingStore() *Store {
 		request.OnMissing()
 		rpc.Sleep(ctx, download.DefaultTimeout-TestRoundTrip)
 		return cmp.Or(ctx.Err(), download.ErrTimeout)
-	}
+	})
 	return store
 }
 

@@ -17,17 +17,38 @@ import (
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
+// Hook holds a callback of function type F. A test can replace it while other goroutines call it, as a
+// canceled read-ahead does after its reader has closed. The zero value holds nil.
+type Hook[F any] struct {
+	mutex    sync.Mutex
+	callback F
+}
+
+// Set replaces the callback. Calls of the previous one may still be running.
+func (h *Hook[F]) Set(callback F) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.callback = callback
+}
+
+// Get returns the callback, or nil.
+func (h *Hook[F]) Get() F {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.callback
+}
+
 // Store holds chunks in memory. The zero value is ready to use.
 type Store struct {
 	// BeforeFetch and BeforeSave, if set, run concurrently before each operation, and can delay
 	// or fail it.
-	BeforeFetch func(context.Context, download.Request) error
-	BeforeSave  func(context.Context, chunk.Key) error
+	BeforeFetch Hook[func(context.Context, download.Request) error]
+	BeforeSave  Hook[func(context.Context, chunk.Key) error]
 	// BeforeBlock, if set, is like BeforeFetch for each block that a fetch transfers.
-	BeforeBlock func(ctx context.Context, key chunk.Key, index int) error
+	BeforeBlock Hook[func(ctx context.Context, key chunk.Key, index int) error]
 	// IsDamaged, if set, selects the blocks that no holder has. A fetch transfers all others, calls
 	// Request.OnMissing and times out.
-	IsDamaged func(key chunk.Key, index int) bool
+	IsDamaged Hook[func(key chunk.Key, index int) bool]
 	// BlockCount is the number of blocks that fetches have transferred.
 	BlockCount atomic.Int64
 
@@ -74,8 +95,8 @@ func (s *Store) TakeRequests() []download.Request {
 
 // SaveChunk implements ingest.Saver. Its results have no receipts.
 func (s *Store) SaveChunk(ctx context.Context, data []byte, _ *identity.Publisher) (upload.Result, error) {
-	if s.BeforeSave != nil {
-		if err := s.BeforeSave(ctx, chunk.Sum(data)); err != nil {
+	if beforeSave := s.BeforeSave.Get(); beforeSave != nil {
+		if err := beforeSave(ctx, chunk.Sum(data)); err != nil {
 			return upload.Result{}, err
 		}
 	}
@@ -116,8 +137,8 @@ func (s *Store) StartFetch(ctx context.Context, request download.Request) <-chan
 }
 
 func (s *Store) fetch(ctx context.Context, request download.Request) ([]byte, error) {
-	if s.BeforeFetch != nil {
-		if err := s.BeforeFetch(ctx, request); err != nil {
+	if beforeFetch := s.BeforeFetch.Get(); beforeFetch != nil {
+		if err := beforeFetch(ctx, request); err != nil {
 			return nil, err
 		}
 	}
@@ -149,12 +170,12 @@ func (s *Store) transferBlocks(ctx context.Context, request download.Request, da
 		if request.IsResumed && bytes.HasPrefix(source[start:], block) {
 			continue
 		}
-		if s.IsDamaged != nil && s.IsDamaged(request.Key, index) {
+		if isDamaged := s.IsDamaged.Get(); isDamaged != nil && isDamaged(request.Key, index) {
 			isIncomplete = true
 			continue
 		}
-		if s.BeforeBlock != nil {
-			if err := s.BeforeBlock(ctx, request.Key, index); err != nil {
+		if beforeBlock := s.BeforeBlock.Get(); beforeBlock != nil {
+			if err := beforeBlock(ctx, request.Key, index); err != nil {
 				return nil, err
 			}
 		}
