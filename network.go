@@ -17,7 +17,7 @@ import (
 )
 
 // NetworkHealth estimates a network's Nodes, UsedBytes, FreeBytes, Publishers and ChunksByLiveReplicas
-// from a sample, and names the LostFiles in it. docs/monitoring.md describes the fields.
+// from a sample, and names the LostFiles in it. docs/monitoring.md describes the method.
 type NetworkHealth = survey.Report
 
 // SurveyNetwork samples about 300 nodes and 200 chunks of the catalog, within a minute. It needs no key, and joins

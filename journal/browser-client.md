@@ -2,7 +2,7 @@
 
 ## Problem
 
-A reader with only a browser had to trust a gateway, which carried every byte. With [carriers](../docs/carriers.md), the Go client can run in the page.
+A reader with only a browser had to trust a gateway, which carried every byte. With [carriers](../docs/networking.md#carriers), the Go client can run in the page.
 What remained was its size, the way from verified bytes to a player or a file, and the limits of browsers. Figures are from Chromium 156 and Firefox 153.
 
 ## Size

@@ -11,7 +11,7 @@ home node got no wide audit at all (F403), and a withdrawal started no repair if
 
 ## The design
 
-The co-holders of a chunk know what an emptied node has forgotten, wherever the key lies. [docs/maintenance.md](../docs/maintenance.md#noticing-lost-replicas) describes the protocol.
+The co-holders of a chunk know what an emptied node has forgotten, wherever the key lies. [docs/maintenance.md](../docs/maintenance.md) describes the protocol.
 
 | Choice | Alternative | Why |
 |---|---|---|

@@ -99,7 +99,7 @@ We sampled `schedstat` of all processes, each second:
 | Collapsed | 5 / 10 / 15 | 97 / 114 / 133 |
 
 All processes agree on the ratio, while only 37% were ever CPU-bound at once by their own lateness. We expect a light process to
-have a high ratio behind a single busy thread too, so the count of runnable threads bounds it. [docs/overload.md](../docs/overload.md) has the design.
+have a high ratio behind a single busy thread too, so the count of runnable threads bounds it. [docs/maintenance.md](../docs/maintenance.md#short-of-cpu) has the design.
 
 `growth` under `taskset`, real processes, several runs side by side on an 8-core machine. Each row adds to the one above, and other
 work landed in between. Cells are `lost_after_ack` and the send ratio, one run for each seed.

@@ -112,7 +112,7 @@ Shorter lists would deny more often under churn, and refuse more writes after a 
 | 16 | 3.3% | 0.5%; 3.8% |
 | 12 | 0.2% | 5.7%; 19% |
 
-A lost write quorum needs an operator, and a timeout does not. Names have [their own quorums](../docs/catalog.md#quorums) instead.
+A lost write quorum needs an operator, and a timeout does not. Names have [their own quorums](../docs/catalog.md) instead.
 
 The tail of `absent-key` was not the voters. After their denial, a fetch waited 1.3 s for each unresponsive node of the lookup. Without that wait, for
 up to 4 nodes, its p99 fell from 1,932, 1,720 and 2,021 ms to 1,107, 891 and 1,063 ms (real processes, seeds 1 to 3).

@@ -1,5 +1,5 @@
 // Package carrier has what both ends of a carrier share. A carrier is a WebRTC data channel or a WebSocket that
-// carries datagrams to one node, for a caller that has no UDP socket (docs/carriers.md).
+// carries datagrams to one node, for a caller that has no UDP socket (docs/networking.md).
 //
 // The browser client links this package, so it imports neither TLS nor HTTP.
 package carrier

@@ -1,5 +1,5 @@
 // Package carrierpool is the socket of a caller that has no UDP: one udp.Conn over a carrier to each
-// peer (docs/carriers.md). The browser client links it, so the carriers themselves come from a Dialer.
+// peer (docs/networking.md). The browser client links it, so the carriers themselves come from a Dialer.
 package carrierpool
 
 import (

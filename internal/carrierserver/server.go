@@ -1,5 +1,3 @@
-// Package carrierserver accepts carriers for a storage node: WebRTC data channels on its UDP socket, and WebSockets and
-// ICE-TCP on its TCP listeners. Their datagrams go to the node's own transport, and nowhere else (docs/carriers.md).
 package carrierserver
 
 import (

@@ -1,5 +1,5 @@
 // Package chunkfile keeps chunks as files, in one directory or in numbered parts of it, and verifies what it reads. The
-// store adds an index and a policy. docs/storage.md describes the format.
+// store adds an index and a policy. docs/formats.md specifies the format.
 package chunkfile
 
 import (

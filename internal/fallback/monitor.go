@@ -1,4 +1,4 @@
-// Package fallback decides whether a node sends on UDP or on carriers (docs/carriers.md).
+// Package fallback decides whether a node sends on UDP or on carriers (docs/networking.md).
 //
 // UDP counts as blocked only on positive evidence: a peer accepts a carrier, so it and the link are up,
 // and yet nobody answers the probes that accompany the dial. A dead peer and an outage accept no carrier, and loss spares some probe.

@@ -1,5 +1,3 @@
-// Package membership keeps a node in the network: it joins, finds out whether the node is
-// reachable, fills the routing table, and rejoins after outages and address changes.
 package membership
 
 import (

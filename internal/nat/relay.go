@@ -1,5 +1,3 @@
-// Package nat makes nodes behind NAT full members: it tests reachability, keeps relays, and relays
-// for others.
 package nat
 
 import (

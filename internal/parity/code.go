@@ -1,5 +1,3 @@
-// Package parity protects groups of chunks with a Reed-Solomon code, and defines the chunks that
-// describe those groups. It does no I/O. docs/parity.md specifies the code and the formats.
 package parity
 
 import (

@@ -1,5 +1,3 @@
-// Package placement decides which nodes should hold a chunk. Writers and readers compute the same
-// order, so a reader's first request usually reaches a holder. Only Map has state.
 package placement
 
 import (

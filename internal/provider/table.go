@@ -1,6 +1,3 @@
-// Package provider is a node's table of provider records: which nodes hold which chunks. The keys and
-// holders are in memory, and the signed records in checksummed log files, one for each range of keys.
-// docs/records.md specifies the format.
 package provider
 
 import (

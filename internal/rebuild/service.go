@@ -1,7 +1,3 @@
-// Package rebuild restores from parity the chunks that have no live replica, without their publisher or an
-// operator. The holders of a parity list probe the chunks that it names. One that stays without a replica is
-// reconstructed by the node that obtains its lease, and stored with the publisher's original authorization.
-// docs/parity.md describes it.
 package rebuild
 
 import (

@@ -1,7 +1,3 @@
-// Package records keeps provider records on the live nodes closest to their keys. Records are soft state,
-// with no quorum and no owner: a table copies the keys that it becomes close to, passes on those that it is
-// no longer close to, and drops departed holders, and each holder corrects what tables say about it.
-// docs/records.md describes the protocol.
 package records
 
 import (

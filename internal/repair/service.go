@@ -1,6 +1,3 @@
-// Package repair keeps saved chunks alive without a coordinator or their publisher. Record keepers
-// and holders watch a chunk's holders; a holder copies the chunk when replicas are missing, scrubs
-// its disk, and hands its chunks off when it drains. docs/maintenance.md describes the protocol.
 package repair
 
 import (

@@ -1,5 +1,3 @@
-// Package rpc connects the wire messages to the transport: it authenticates peers, dispatches
-// requests, routes calls through relays, and feeds liveness into the routing table.
 package rpc
 
 import (

@@ -1,5 +1,3 @@
-// Package store keeps a node's replicas: crash-safe, verified on every read, and within a hard
-// quota. docs/storage.md describes the format and the failure handling.
 package store
 
 import (

@@ -7,7 +7,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/transport"
 )
 
-// Limits of the messages that exchange provider records, which docs/records.md specifies.
+// Limits of the messages that exchange provider records.
 const (
 	// MaxRanges bounds each set in a NeighborStatus, a Summarize or a ListRecords.
 	MaxRanges = 64

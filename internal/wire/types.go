@@ -1,5 +1,3 @@
-// Package wire defines the protocol's messages and the version that introduced each type.
-// docs/protocol.md is its specification.
 package wire
 
 import (

@@ -1,5 +1,3 @@
-// Package checker tests a history against the promises of the system. It shares no logic with the
-// code under test.
 package checker
 
 import (

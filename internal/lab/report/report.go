@@ -1,4 +1,3 @@
-// Package report turns a history into figures, and presents them as JSON, as a table and as a page.
 package report
 
 import (
@@ -16,7 +15,7 @@ import (
 // examplesPerKind bounds the violations and the errors that a report describes.
 const examplesPerKind = 10
 
-// Report holds the figures of one run. docs/testbed.md defines them.
+// Report holds the figures of one run. docs/testbed.md defines the main ones.
 type Report struct {
 	Scenario     string  `json:"scenario"`
 	Description  string  `json:"description,omitzero"`

@@ -1,5 +1,3 @@
-// Package scenario reads scenario files and expands them into traces. A scenario states
-// distributions and shares; its trace, for one seed, lists every node, file, operation and fault.
 package scenario
 
 import (
@@ -8,7 +6,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/lab/trace"
 )
 
-// Scenario is the contents of a scenario file. docs/testbed-formats.md describes every field.
+// Scenario is the contents of a scenario file.
 type Scenario struct {
 	Name        string `json:"name"`
 	Description string `json:"description"`

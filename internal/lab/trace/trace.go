@@ -1,6 +1,3 @@
-// Package trace defines the complete description of a testbed run: nodes, files, timed operations
-// and timed faults. Keys and file contents derive from the seed, so every machine that has the
-// trace can compute them. docs/testbed-formats.md specifies the format.
 package trace
 
 import (
