@@ -20,6 +20,8 @@ func IssueModerator(network *Network, root RootKey, name string) (*Publisher, er
 // TakedownPlan is what a takedown of its CID and Path covers. PathBase64 is set if Path is not UTF-8.
 //
 //   - The embedded [FileSample] has the files. Size is the number of distinct bytes, in RangeCount chunks or parts of chunks.
+//   - HashedCount small files that share a chunk are also covered by the hash of their content, so that they cannot be
+//     uploaded again. UnhashedCount are not. The method AllowCopies removes those hashes from the plan.
 //   - IsInForce means that the same CID and Path are taken down already.
 //   - StatementSize is the most that the takedown uses of FreeSize, the bytes that remain for the network's takedowns.
 //   - ParityError is set by [Client.TakeDown] if other files lost parity that it could not replace, or may have,
@@ -44,13 +46,13 @@ type TakedownImpact = moderation.TakedownImpact
 type AffectedEntry = moderation.AffectedEntry
 
 // PlanTakedown describes the takedown of a file, or of every file of a directory. It changes nothing, except that it
-// repairs a root manifest that the denylists of all its holders withhold.
+// repairs a root manifest that the denylists of all its holders withhold. It reads the small files, to hash them.
 func (c *Client) PlanTakedown(ctx context.Context, cid CID, contentPath string) (*TakedownPlan, error) {
 	return c.newModerationClient().PlanTakedown(ctx, cid, contentPath)
 }
 
 // FindAffectedEntries reads the manifests of every catalog entry. With an error, such as the end of
-// ctx, it returns what it has found so far.
+// ctx, it returns what it has found so far. It extends plan to the empty files at its path in other editions of its CID's names.
 func (c *Client) FindAffectedEntries(ctx context.Context, plan *TakedownPlan) (TakedownImpact, error) {
 	return c.newModerationClient().FindAffectedEntries(ctx, plan)
 }

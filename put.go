@@ -114,15 +114,15 @@ func (c *Client) Put(ctx context.Context, reader io.Reader, options PutOptions) 
 
 // PutPath is like [Client.Put] for the file or directory tree at path. A tree keeps its names,
 // executable bits, symbolic links and empty directories, but no times or owners. It is scanned before
-// anything is sent: likely secrets, links that leave it and entries that cannot be stored give a
-// [*ScanError], and content that the network has no space for gives [ErrRefused].
+// anything is sent: likely secrets, links that leave it, entries that cannot be stored and files of up to 1 MiB
+// that are taken down ([ErrBlocked]) give a [*ScanError], and content that the network has no space for gives [ErrRefused].
 func (c *Client) PutPath(ctx context.Context, path string, options PutOptions) (PutResult, error) {
 	return c.putInput(ctx, uploadInput{path: path}, options)
 }
 
 // Preview returns what [Client.Put] would, without a network.
 func Preview(ctx context.Context, reader io.Reader) (PutResult, error) {
-	return uploadInput{reader: reader}.newSource().preview(ctx, PutOptions{})
+	return uploadInput{reader: reader}.newSource().preview(ctx, PutOptions{}, nil)
 }
 
 // PreviewPath returns what [Client.PutPath] would, without a network. It writes no receipts, and does
@@ -131,7 +131,7 @@ func PreviewPath(ctx context.Context, path string, options PutOptions) (PutResul
 	if options.isUpdate() {
 		return PutResult{}, fmt.Errorf("%w: PreviewPath cannot read the base of Onto; use Client.PutPath with DryRun", ErrInvalidUpdate)
 	}
-	return uploadInput{path: path}.newSource().preview(ctx, options)
+	return uploadInput{path: path}.newSource().preview(ctx, options, nil)
 }
 
 func (o PutOptions) isUpdate() bool { return o.Onto != "" || len(o.Remove) > 0 }

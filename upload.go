@@ -48,8 +48,9 @@ func (i uploadInput) newAdditionSource(addition *ingest.Addition) uploadSource {
 	}
 }
 
-func (s uploadSource) preview(ctx context.Context, options PutOptions) (PutResult, error) {
-	return s.save(ctx, ingest.DiscardSaver{}, options, ingest.PutOptions{OmitParity: true})
+// preview takes ingest.PutOptions.GetBlocked, or nil without a network.
+func (s uploadSource) preview(ctx context.Context, options PutOptions, getBlocked func(context.Context) (files.Blocklist, error)) (PutResult, error) {
+	return s.save(ctx, ingest.DiscardSaver{}, options, ingest.PutOptions{OmitParity: true, GetBlocked: getBlocked})
 }
 
 // save adds to fileOptions those options that need no network.
@@ -91,7 +92,7 @@ func (c *Client) putInput(ctx context.Context, input uploadInput, options PutOpt
 	case options.isUpdate():
 		return c.putOnto(ctx, input, options)
 	case options.DryRun:
-		return input.newSource().preview(ctx, options)
+		return input.newSource().preview(ctx, options, nil)
 	case options.OnDrop != nil && options.Name != "" && options.Publisher != nil:
 		return c.putAndReportDrop(ctx, input.newSource(), options)
 	}
@@ -195,7 +196,7 @@ func (c *Client) prepareUpload(ctx context.Context, input uploadSource, options 
 	}
 	return saver, ingest.PutOptions{
 		Publisher: options.Publisher, Network: c.network.ID, Memory: c.memory, OmitParity: options.OmitParity, OnChunk: options.OnChunk,
-		OnRoot: options.onRoot, UploadedParity: uploaded,
+		OnRoot: options.onRoot, UploadedParity: uploaded, GetBlocked: c.resolver.GetBlocked,
 		OnScan: func(summary source.ScanSummary) error { return limits.CheckUpload(ctx, summary.Size, readInput) },
 	}
 }
@@ -243,7 +244,7 @@ func (c *Client) putOnto(ctx context.Context, input uploadInput, options PutOpti
 	var updated update.Result
 	if addition := input.newAdditionSource(&started.Addition); !options.DryRun {
 		result, updated, err = c.saveUpdate(ctx, started, addition, options)
-	} else if result, err = addition.preview(ctx, options); err == nil {
+	} else if result, err = addition.preview(ctx, options, c.resolver.GetBlocked); err == nil {
 		updated, err = started.Preview()
 	}
 	if err != nil {

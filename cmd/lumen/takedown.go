@@ -23,6 +23,7 @@ type takedownCommand struct {
 	PublisherKey   string        `type:"path" default:"${default_publisher_key}" placeholder:"FILE" help:"A moderator's key (default: ${default})."`
 	Yes            bool          `short:"y" help:"Do not ask for confirmation after the preview."`
 	Undo           bool          `help:"Cancel the takedowns of this CID and path."`
+	AllowCopies    bool          `help:"Do not block small files by their content, as for a directory with a common license text. They can then be uploaded again."`
 	PreviewTimeout time.Duration `default:"30s" help:"How long to search the catalog for entries that share the bytes."`
 	fetchFlags
 }
@@ -62,6 +63,9 @@ func (cmd *takedownCommand) Run(ctx context.Context, c *console) error {
 			return err
 		}
 		return c.printResult(plan, "Undid the takedown of %s.\n", subject)
+	}
+	if cmd.AllowCopies {
+		plan.AllowCopies()
 	}
 	output := cmd.buildPreview(ctx, client, plan)
 	c.errorFields = output
@@ -121,6 +125,12 @@ func (o takedownOutput) formatPreview(subject string) string {
 		fmt.Fprintf(&text, "%s is taken down already: %s.\n", subject, amount)
 	} else {
 		fmt.Fprintf(&text, "A takedown of %s covers %s: %s.\n%s", subject, english.Plural(o.FileCount, "file", ""), amount, formatFileSample(o.FileSample, "  "))
+	}
+	if o.HashedCount > 0 {
+		fmt.Fprintf(&text, "Small files whose content nobody can upload again, in any tree (--allow-copies omits this): %d\n", o.HashedCount)
+	}
+	if o.UnhashedCount > 0 {
+		fmt.Fprintf(&text, "Small files that are not hashed, so that this takedown does not stop a new upload of them: %d\n", o.UnhashedCount)
 	}
 	fmt.Fprintf(&text, "Its statement takes up to %s of the %s that remain for the network's takedowns. An undo does not free that.\n",
 		formatSize(int64(o.StatementSize)), formatSize(int64(o.FreeSize)))

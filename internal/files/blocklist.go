@@ -162,15 +162,28 @@ func (r *Resolver) CheckAllowed(ctx context.Context, file Item) error {
 	return nil
 }
 
-// FileRange is the part of a file that is the bytes [Start, End) of one chunk.
+// FileRange is the part of a file that is the bytes [Start, End) of one chunk. An empty file has one without a chunk.
 type FileRange struct {
 	Path       string
 	FileSize   int64
 	IsLast     bool
 	Key        chunk.Key
+	ChunkSize  int
 	Start, End int
 	// Scope is the manifest whose parity lists cover the chunk. Any other CID means that none does.
 	Scope manifest.CID
+}
+
+// ReadRanges returns the bytes of parts, which are adjacent in one chunk, with one uncached fetch. It does not check the blocklist.
+func (r *Resolver) ReadRanges(ctx context.Context, parts []FileRange) ([]byte, error) {
+	first, last := parts[0], parts[len(parts)-1]
+	link := manifest.Link{CID: manifest.CID{Key: first.Key}, Size: first.ChunkSize}
+	blocks := Extent{Link: link, Offset: first.Start, Length: last.End - first.Start, Scope: first.Scope}.alignToBlocks()
+	data, err := r.StartUncachedFetch(ctx, blocks, GenerateStreamID())()
+	if err != nil {
+		return nil, err
+	}
+	return data[first.Start-blocks.Offset : last.End-blocks.Offset], nil
 }
 
 // WalkRanges yields the ranges of top, or of each file below it, blocked or not. It fetches only
@@ -186,9 +199,14 @@ func (r *Resolver) WalkRanges(ctx context.Context, top Item) iter.Seq2[FileRange
 				yield(FileRange{}, err)
 				return
 			}
+			if file.Type.IsFile() && file.Content.Size == 0 && !yield(FileRange{Path: file.Path(), IsLast: true}, nil) {
+				return
+			}
 			for offset := int64(0); offset < file.Content.Size; {
 				e, err := r.findExtent(ctx, file, offset)
-				next := FileRange{Path: file.Path(), FileSize: file.Content.Size, Key: e.Link.CID.Key, Start: e.Offset, End: e.Offset + e.Length, Scope: e.Scope}
+				next := FileRange{
+					Path: file.Path(), FileSize: file.Content.Size, Key: e.Link.CID.Key, ChunkSize: e.Link.Size, Start: e.Offset, End: e.Offset + e.Length, Scope: e.Scope,
+				}
 				offset += int64(e.Length)
 				next.IsLast = offset == file.Content.Size
 				if !yield(next, err) || err != nil {

@@ -71,6 +71,18 @@ func (b Blocklist) findOnDemand() *onDemandBlocklist {
 	return nil
 }
 
+// LoadChunks looks up all of keys at once, so that no later question about one of them waits.
+func (b Blocklist) LoadChunks(keys ...chunk.Key) {
+	if l := b.findOnDemand(); l != nil {
+		l.loadChunks(slices.Clone(keys)...)
+	}
+}
+
+// Overlaps reports whether b has any of the bytes [start, end) of the chunk named key.
+func (b Blocklist) Overlaps(key chunk.Key, start, end int) bool {
+	return slices.ContainsFunc(b, func(element BlockedBytes) bool { return element.Overlaps(key, start, end) })
+}
+
 // loadGroup looks up all shards of group at once.
 func (b Blocklist) loadGroup(group parity.Group) {
 	if l := b.findOnDemand(); l != nil {
@@ -108,9 +120,7 @@ func (b Blocklist) IsConfirmedBy(later Blocklist) bool {
 
 // listRanges returns the ranges of the chunks named keys, or all of them if keys is nil.
 func (b Blocklist) listRanges(keys []chunk.Key) takedown.Ranges {
-	if l := b.findOnDemand(); l != nil {
-		l.loadChunks(slices.Clone(keys)...)
-	}
+	b.LoadChunks(keys...)
 	var union []takedown.Range
 	for _, element := range b {
 		switch element := element.(type) {

@@ -113,10 +113,9 @@ func (a *Addition) putTree(scope *scopeWriter, localPath string) ([]manifest.Ent
 	}
 	defer tree.Close()
 	planned, directories := listDirectories(a.Path)
-	tree.OnScan = func(entry *source.Entry) {
+	summary, err := scope.scanTree(tree, func(entry *source.Entry) {
 		planned = append(planned, PlannedEntry{Position: a.movePosition(entry.Position), IsDirectory: entry.Type == manifest.EntryDirectory, IsIncluded: entry.IsIncluded()})
-	}
-	summary, err := tree.Scan(scope.ctx)
+	})
 	if err == nil {
 		scope.builder.Margin, err = a.Prepare(planned)
 	}
@@ -148,6 +147,9 @@ func (a *Addition) putSingleFile(scope *scopeWriter, entry source.Entry, reader 
 	}
 	inspected, err := source.InspectNamedEntry(entry.LocalPath, entry.Position, head, scope.options.Selection)
 	if err != nil {
+		return nil, err
+	}
+	if err := scope.checkSingleFile(entry.LocalPath, head); err != nil {
 		return nil, err
 	}
 	planned, directories := listDirectories(entry.Directory)

@@ -48,6 +48,8 @@ type PutOptions struct {
 	Memory *files.Memory
 	// Selection applies to a directory tree.
 	Selection source.Selection
+	// GetBlocked, if set, returns the takedowns. A small file of a tree that they cover then gives a *source.ScanError.
+	GetBlocked func(context.Context) (files.Blocklist, error)
 	// OnScan, if set, receives what PutPath is about to send. An error other than ErrSkipParity
 	// ends the upload.
 	OnScan func(source.ScanSummary) error

@@ -105,7 +105,7 @@ func (u *uploader) putTree(path string) (manifest.Page, error) {
 		return manifest.Page{}, err
 	}
 	defer tree.Close()
-	summary, err := tree.Scan(u.ctx)
+	summary, err := u.scanTree(tree, func(*source.Entry) {})
 	if err == nil {
 		err = u.reportScan(summary)
 	}

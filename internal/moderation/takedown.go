@@ -54,6 +54,10 @@ type TakedownPlan struct {
 	// Size is the number of distinct bytes, in RangeCount chunks or parts of chunks.
 	Size       int64 `json:"size"`
 	RangeCount int   `json:"range_count"`
+	// HashedCount packed files are also covered by the hash of their content, so that they cannot be uploaded again.
+	// UnhashedCount are not. Both are 0 if IsInForce was true at the time of the plan.
+	HashedCount   int `json:"hashed_count"`
+	UnhashedCount int `json:"unhashed_count"`
 	// IsInForce means that the same CID and Path are taken down already.
 	IsInForce bool `json:"in_force"`
 	// StatementSize is the most that the takedown uses of FreeSize, the bytes that remain for the network's takedowns.
@@ -65,7 +69,11 @@ type TakedownPlan struct {
 	ParityError string `json:"parity_error,omitempty"`
 
 	subject takedown.Hash
-	ranges  takedown.Ranges
+	// ranges is the union of baseRanges and the content hashes.
+	ranges, baseRanges takedown.Ranges
+	// packedFiles has the files to hash, and emptyFilesPath is Path without symbolic links, if it covers an empty file.
+	packedFiles    []files.FileRange
+	emptyFilesPath string
 	// sharedBytes has further bytes for which the comparison of the catalog looks.
 	sharedBytes files.Blocklist
 	active      []takedown.Hash
@@ -90,6 +98,10 @@ func getSignature(part files.FileRange) fileSignature {
 
 func (p *TakedownPlan) addCoveredFile(part files.FileRange) {
 	p.addFile(part.Path)
+	if part.FileSize == 0 {
+		return
+	}
+	p.addPackedFile(part)
 	// Any other scope is covered entirely, and leaves no file to protect.
 	if p.Path != "" && part.Scope == p.CID {
 		p.affected.addScope(part)
@@ -100,7 +112,30 @@ func (p *TakedownPlan) addCoveredFile(part files.FileRange) {
 }
 
 func (p *TakedownPlan) overlaps(key chunk.Key, start, end int) bool {
-	return p.ranges.Overlaps(key, start, end) || slices.ContainsFunc(p.sharedBytes, func(shared files.BlockedBytes) bool { return shared.Overlaps(key, start, end) })
+	return p.ranges.Overlaps(key, start, end) || p.sharedBytes.Overlaps(key, start, end)
+}
+
+// buildStatement returns the takedown without its Nonce and Subject.
+func (p *TakedownPlan) buildStatement() takedown.Statement {
+	statement := takedown.Statement{Ranges: p.ranges}
+	if stored := (takedown.Amount{Size: p.Size, RangeCount: p.RangeCount}); stored != p.ranges.Measure() {
+		statement.Stored = &stored
+	}
+	return statement
+}
+
+func (p *TakedownPlan) setRanges(sets ...takedown.Ranges) {
+	p.ranges = takedown.NewRanges(slices.Concat(sets...))
+	p.StatementSize = p.buildStatement().EstimateSize()
+}
+
+// hideEmptyFiles adds the range that hides the covered empty files in root, which is as in takedown.DeriveEmptyFilesKey.
+func (p *TakedownPlan) hideEmptyFiles(root string) {
+	if p.emptyFilesPath != "" {
+		added := takedown.NewRange(takedown.DeriveEmptyFilesKey(root, p.emptyFilesPath), 0, 1)
+		p.baseRanges = append(p.baseRanges, added)
+		p.setRanges(p.ranges, takedown.Ranges{added})
+	}
 }
 
 func newTakedownSubject(cid manifest.CID, cleanPath string) takedown.Hash {
@@ -119,14 +154,14 @@ func (c *Client) PlanTakedown(ctx context.Context, cid manifest.CID, contentPath
 	plan.active = active.IDs
 	plan.IsInForce = len(active.IDs) > 0
 	// An undo must not depend on manifests, which may be blocked or lost.
-	plan.ranges = active.Ranges
+	plan.baseRanges = active.Ranges
 	if !plan.IsInForce {
-		plan.ranges, err = listRanges(ctx, c.Resolver, cid, plan.Path, plan.addCoveredFile)
+		plan.baseRanges, err = plan.listRanges(ctx, c.Resolver)
 		if cid.IsManifest && plan.FileCount == 0 && c.Checker.RepairDenylistedRoot(ctx, cid, err) {
-			plan.ranges, err = listRanges(ctx, c.Resolver, cid, plan.Path, plan.addCoveredFile)
+			plan.baseRanges, err = plan.listRanges(ctx, c.Resolver)
 		} else if !cid.IsManifest && plan.Path == "" && c.isUnreadableSubject(ctx, cid, err) {
 			plan.addFile("")
-			plan.ranges, err = takedown.Ranges{takedown.NewRange(cid.Key, 0, chunk.MaxSize)}, nil // No holder proves its size.
+			plan.baseRanges, err = takedown.Ranges{takedown.NewRange(cid.Key, 0, chunk.MaxSize)}, nil // No holder proves its size.
 		}
 	} else if plan.Path != "" {
 		// The earlier takedown may have ended before it replaced the parity.
@@ -138,10 +173,17 @@ func (c *Client) PlanTakedown(ctx context.Context, cid manifest.CID, contentPath
 	if err != nil {
 		return nil, err
 	}
-	plan.StatementSize = takedown.EstimateSize(plan.ranges)
 	plan.FreeSize = max(takedown.MaxTakedownsSize-active.SetSize, 0)
-	plan.Size = plan.ranges.CountBytes()
-	plan.RangeCount = len(plan.ranges)
+	stored := plan.baseRanges.Measure()
+	if plan.IsInForce && active.Stored != nil {
+		stored = *active.Stored
+	}
+	plan.Size, plan.RangeCount = stored.Size, stored.RangeCount
+	plan.setRanges(plan.baseRanges, c.hashPackedFiles(ctx, plan))
+	plan.hideEmptyFiles(cid.String())
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
 	return plan, nil
 }
 
@@ -150,23 +192,27 @@ func (c *Client) isUnreadableSubject(ctx context.Context, cid manifest.CID, read
 	return readErr != nil && (c.Checker.IsDenylistedRoot(ctx, cid, readErr) || c.Catalog.IsUnavailableEntry(ctx, cid.Key))
 }
 
-// listRanges returns the bytes of the files at or below a path. A file's manifests have only hashes,
+// listRanges returns the bytes of the files at or below p.Path, and adds those files to p. A file's manifests have only hashes,
 // and stay readable for checks. The root manifest of a whole tree is included, which hides its names.
-func listRanges(ctx context.Context, resolver *files.Resolver, cid manifest.CID, contentPath string, onFile func(files.FileRange)) (takedown.Ranges, error) {
-	top, err := resolver.Stat(ctx, cid, contentPath)
+func (p *TakedownPlan) listRanges(ctx context.Context, resolver *files.Resolver) (takedown.Ranges, error) {
+	top, err := resolver.Stat(ctx, p.CID, p.Path)
 	if err != nil {
 		return nil, err
 	}
 	var ranges takedown.Ranges
 	if top.IsDirectory() && top.Name == "" {
-		ranges = append(ranges, takedown.NewRange(cid.Key, 0, top.Root.Size))
+		ranges = append(ranges, takedown.NewRange(p.CID.Key, 0, top.Root.Size))
 	}
 	for part, err := range resolver.WalkRanges(ctx, top) {
 		if err != nil {
 			return nil, err
 		}
 		if part.IsLast {
-			onFile(part)
+			p.addCoveredFile(part)
+		}
+		if part.FileSize == 0 {
+			p.emptyFilesPath = top.Path()
+			continue
 		}
 		ranges = append(ranges, takedown.NewRange(part.Key, part.Start, part.End))
 		if len(ranges) < 2*takedown.MaxRangeCount {
@@ -202,7 +248,7 @@ func (c *Client) TakeDown(ctx context.Context, plan *TakedownPlan, moderator *id
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	waitForParity := c.startParityReplacement(ctx, plan, moderator)
-	if err := c.publishStatement(ctx, plan, takedown.Statement{Ranges: plan.ranges}, moderator); err != nil {
+	if err := c.publishStatement(ctx, plan, plan.buildStatement(), moderator); err != nil {
 		cancel()
 		_, _ = waitForParity() // Without the takedown, the old parity suffices.
 		return err

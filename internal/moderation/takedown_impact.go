@@ -75,6 +75,13 @@ func (c *Client) FindAffectedEntries(ctx context.Context, plan *TakedownPlan) (i
 	})
 	plan.comparedCIDs, listErr = c.compareCatalog(ctx, plan, nil, &impact)
 	listErr = cmp.Or(listErr, searches.Wait())
+	names := make(map[string]bool)
+	for _, entry := range impact.Published {
+		if name := catalog.Fold(entry.Publisher + "/" + entry.Name); entry.Name != "" && !names[name] {
+			names[name] = true
+			plan.hideEmptyFiles(name) // Later editions inherit them under other CIDs.
+		}
+	}
 	plan.previewDuration = time.Since(startTime)
 	slices.SortFunc(impact.Sharing, func(a, b AffectedEntry) int { return catalog.Compare(a.CatalogEntry, b.CatalogEntry) })
 	plan.isComparisonIncomplete = listErr != nil || impact.UnreadableCount > 0

@@ -93,8 +93,7 @@ func (f Filter) checkMatches(ctx context.Context, matches []match) []Verdict {
 // checkMatch fetches a manifest only for a file of several chunks, and only if anything is blocked.
 func (f Filter) checkMatch(ctx context.Context, m match, blocked files.Blocklist) error {
 	root := m.work.CID
-	hasRoot := func(set files.BlockedBytes) bool { return set.Overlaps(root.Key, 0, chunk.MaxSize) }
-	if m.work.isHidden.Load() || f.isDenied(m.work.Entry, "") || slices.ContainsFunc(blocked, hasRoot) {
+	if m.work.isHidden.Load() || f.isDenied(m.work.Entry, "") || blocked.Overlaps(root.Key, 0, chunk.MaxSize) {
 		m.work.isHidden.Store(true)
 		return takedown.ErrBlocked
 	}
@@ -103,6 +102,9 @@ func (f Filter) checkMatch(ctx context.Context, m match, blocked files.Blocklist
 	}
 	if err := blocked.Err(); err != nil || len(blocked) == 0 {
 		return err
+	}
+	if m.file.Name != "" && m.file.Content.Size == 0 {
+		return checkEmptyFile(m.work.Entry, m.file.Path(), blocked)
 	}
 	if m.file.Name != "" {
 		return f.Resolver.CheckAllowed(ctx, files.Item{Entry: m.file, Root: manifest.Link{CID: root}, Totals: manifest.Totals{Size: m.work.Size}})
@@ -115,6 +117,22 @@ func (f Filter) checkMatch(ctx context.Context, m match, blocked files.Blocklist
 		return err
 	}
 	return f.Resolver.CheckAllowed(ctx, top)
+}
+
+// checkEmptyFile returns takedown.ErrBlocked if a takedown names filePath or a directory above it, in any edition of work.
+func checkEmptyFile(work catalog.Entry, filePath string, blocked files.Blocklist) error {
+	var keys []chunk.Key
+	for ; filePath != ""; filePath = manifest.NewPosition(filePath).Directory {
+		keys = append(keys, takedown.DeriveEmptyFilesKey(work.CID.String(), filePath))
+		if work.Name != "" {
+			keys = append(keys, takedown.DeriveEmptyFilesKey(catalog.Fold(work.Publisher+"/"+work.Name), filePath))
+		}
+	}
+	blocked.LoadChunks(keys...)
+	if slices.ContainsFunc(keys, func(key chunk.Key) bool { return blocked.Overlaps(key, 0, 1) }) {
+		return takedown.ErrBlocked
+	}
+	return blocked.Err()
 }
 
 func (f Filter) isDenied(entry catalog.Entry, filePath string) bool {

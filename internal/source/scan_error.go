@@ -35,7 +35,8 @@ type ScanError struct {
 	OmittedCount int
 }
 
-func (e *ScanError) add(finding Finding) {
+// AddFinding appends finding, or counts it as omitted.
+func (e *ScanError) AddFinding(finding Finding) {
 	if len(e.Findings) == maxFindings {
 		e.OmittedCount++
 		return

@@ -39,6 +39,8 @@ type Tree struct {
 	scanned scannedEntries
 	// OnScan, if set, receives each entry that Scan accepts, in order.
 	OnScan func(*Entry)
+	// ScansPackedFiles makes Entry.Head the whole content of a file of up to manifest.MaxPackedSize in Scan too.
+	ScansPackedFiles bool
 }
 
 // directoryScope is what an entry inherits from its ancestors.
@@ -72,11 +74,15 @@ func getBaseNames(path string) []string {
 // Scan checks every entry, and sends nothing.
 func (t *Tree) Scan(ctx context.Context) (summary ScanSummary, err error) {
 	scanErr := new(ScanError)
-	summary.ExcludedCount, err = t.walk(ctx, secretScanSize, func(source *Entry) error {
+	maxWholeSize := int64(secretScanSize)
+	if t.ScansPackedFiles {
+		maxWholeSize = manifest.MaxPackedSize
+	}
+	summary.ExcludedCount, err = t.walk(ctx, maxWholeSize, func(source *Entry) error {
 		summary.Size += source.Size
 		t.scanned.add(source)
 		if source.err != nil {
-			scanErr.add(source.getFinding())
+			scanErr.AddFinding(source.getFinding())
 		} else if t.OnScan != nil {
 			t.OnScan(source)
 		}

@@ -113,6 +113,9 @@ func (r Ranges) CoversBlock(key chunk.Key, start, end int) bool {
 	}
 }
 
+// Measure returns the size and the length of r.
+func (r Ranges) Measure() Amount { return Amount{Size: r.CountBytes(), RangeCount: len(r)} }
+
 // CountBytes returns the size of r.
 func (r Ranges) CountBytes() (byteCount int64) {
 	for _, next := range r {

@@ -332,6 +332,8 @@ func (s *Service) IsTakenDown(key chunk.Key) bool {
 type Active struct {
 	IDs    []Hash
 	Ranges Ranges
+	// Stored is Statement.Stored, which is the same for each of them that has it.
+	Stored *Amount
 	// SetSize is the size of the statements of all subjects.
 	SetSize int
 }

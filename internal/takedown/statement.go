@@ -7,6 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 )
 
@@ -20,6 +21,21 @@ type Statement struct {
 	Ranges  Ranges         `cbor:"3,keyasint,omitempty"`
 	// Cancels has the IDs of takedowns.
 	Cancels []Hash `cbor:"4,keyasint,omitempty"`
+	// Stored is the part of Ranges in which the subject's files are stored, if Ranges has more.
+	Stored *Amount `cbor:"5,keyasint,omitempty"`
+}
+
+// Amount measures a Ranges.
+type Amount struct {
+	_          struct{} `cbor:",toarray"`
+	Size       int64
+	RangeCount int
+}
+
+// DeriveEmptyFilesKey returns the key whose takedown hides the empty files at or below contentPath from search. No chunk has
+// that key. root is a CID, or a folded PUBLISHER/NAME.
+func DeriveEmptyFilesKey(root, contentPath string) chunk.Key {
+	return identity.DeriveStatementKey("takedown-empty-files/1", []byte(root+"/"+contentPath))
 }
 
 // NewSubject returns the Subject of the takedowns of CID/PATH.
@@ -51,9 +67,9 @@ func (s Signed) isUndo() bool {
 	return cbor.Unmarshal(s.Payload, &statement) == nil && len(statement.Ranges) == 0
 }
 
-// EstimateSize returns an upper bound of what a takedown of ranges adds to the size of a set.
-func EstimateSize(ranges Ranges) int {
-	payload, _ := cbor.Marshal(Statement{Ranges: ranges}) // Every field encodes.
+// EstimateSize returns an upper bound of what s adds to the size of a set.
+func (s Statement) EstimateSize() int {
+	payload, _ := cbor.Marshal(s) // Every field encodes.
 	return len(payload) + identity.MaxAuthorizationSize + ed25519.SignatureSize
 }
 

@@ -1,6 +1,7 @@
 package takedown
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -321,6 +322,7 @@ func (s *storage) findActive(subject Hash) (active Active, _ error) {
 		if v, _ := signed.decode(identity.PublicKey{}); len(v.Ranges) > 0 { // It has been decoded before.
 			active.IDs = append(active.IDs, id)
 			active.Ranges = append(active.Ranges, v.Ranges...)
+			active.Stored = cmp.Or(active.Stored, v.Stored)
 		}
 	}
 	active.Ranges = NewRanges(active.Ranges)

@@ -1,0 +1,96 @@
+package moderation
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/takedown"
+)
+
+const (
+	// maxHashedFiles bounds what content hashes add to a statement, to 240 kB. Every node keeps that for good.
+	maxHashedFiles = 10_000
+	// hashConcurrency is the number of packs that are read at once.
+	hashConcurrency = 16
+)
+
+// addPackedFile ignores a file that has chunks of its own, whose keys identify its content already.
+func (p *TakedownPlan) addPackedFile(lastPart files.FileRange) {
+	if size := lastPart.End - lastPart.Start; int64(size) < lastPart.FileSize || size == lastPart.ChunkSize {
+		return
+	}
+	p.UnhashedCount++
+	if len(p.packedFiles) < maxHashedFiles {
+		p.packedFiles = append(p.packedFiles, lastPart)
+	}
+}
+
+// AllowCopies removes the content hashes from p, so that it covers its small files only in their present packs.
+func (p *TakedownPlan) AllowCopies() {
+	p.HashedCount, p.UnhashedCount = 0, p.UnhashedCount+p.HashedCount
+	p.setRanges(p.baseRanges)
+}
+
+// hashPackedFiles returns, for each packed file of plan, the chunk that the file is outside a tree. An uploader can compute
+// that key, whereas the key of a pack depends on the neighboring files. It skips the files that are blocked already, and those
+// that do not arrive within the resolver's timeout, because no unavailable pack may prevent a takedown.
+func (c *Client) hashPackedFiles(ctx context.Context, plan *TakedownPlan) (hashed takedown.Ranges) {
+	packedFiles := plan.packedFiles[:min(len(plan.packedFiles), max(takedown.MaxRangeCount-plan.RangeCount, 0))]
+	plan.packedFiles = nil
+	if len(packedFiles) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Resolver.GetTimeout())
+	defer cancel()
+	blocked, err := c.Resolver.GetBlocked(ctx)
+	if err != nil {
+		return nil
+	}
+	var mutex sync.Mutex
+	var reads errgroup.Group
+	reads.SetLimit(hashConcurrency)
+	for _, run := range groupAdjacentFiles(packedFiles, blocked) {
+		reads.Go(func() error {
+			data, err := c.Resolver.ReadRanges(ctx, run)
+			if err != nil {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, part := range run {
+				hashed = append(hashed, takedown.NewRange(chunk.Sum(data[:part.FileSize]), 0, int(part.FileSize)))
+				data = data[part.FileSize:]
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait() // UnhashedCount reports the failures.
+	plan.HashedCount, plan.UnhashedCount = len(hashed), plan.UnhashedCount-len(hashed)
+	return hashed
+}
+
+// groupAdjacentFiles returns the runs of parts that are contiguous in one pack, without those that overlap blocked.
+func groupAdjacentFiles(parts []files.FileRange, blocked files.Blocklist) (runs [][]files.FileRange) {
+	type packOffset struct {
+		key    chunk.Key
+		offset int
+	}
+	runIndexesByEnd := make(map[packOffset]int)
+	for _, part := range parts {
+		if blocked.Overlaps(part.Key, part.Start, part.End) {
+			continue
+		}
+		index, isAdjacent := runIndexesByEnd[packOffset{part.Key, part.Start}]
+		if !isAdjacent {
+			index, runs = len(runs), append(runs, nil)
+		}
+		delete(runIndexesByEnd, packOffset{part.Key, part.Start})
+		runIndexesByEnd[packOffset{part.Key, part.End}] = index
+		runs[index] = append(runs[index], part)
+	}
+	return runs
+}
