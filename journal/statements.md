@@ -6,7 +6,7 @@ Names lived in anonymous marks, and a listing's completeness was inferred from p
 could block another's name (K33), and a name cost 26 marks. The voters had to store the entries themselves. That needs three things which marks did not:
 copying 240 MB a shard without repeating it, a cursor without clocks, and reads that never go back.
 
-Times are virtual, on emulated links. CPU times are from a heavily shared machine. [docs/statements.md](../docs/statements.md) has the commands.
+Times are virtual, on emulated links. CPU times are from a heavily shared machine. `go doc ./internal/voter` has the commands.
 
 ## Copies and cursors
 

@@ -1,5 +1,3 @@
-// Package download fetches chunks: it finds their holders, schedules range requests across them
-// and verifies every block.
 package download
 
 import (

@@ -1,5 +1,3 @@
-// Package gateway serves a network's files over HTTP. It sends only verified bytes.
-// docs/gateway.md describes its behavior.
 package gateway
 
 import (

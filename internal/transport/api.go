@@ -1,9 +1,3 @@
-// Package transport carries request/response exchanges over encrypted, congestion-controlled
-// sessions on one UDP socket. docs/transport.md specifies the wire format and the algorithms.
-//
-// Callbacks, the Handler and Message.Release run one at a time on an endpoint goroutine with no
-// transport lock held, and never inside Start, Cancel or Respond. They must not block.
-// The exception is a call with OnSegments: that and its OnDone can run at the same time as any other callback.
 package transport
 
 import (

@@ -2,7 +2,7 @@ package wire
 
 import "github.com/lumen-archive/lumen/internal/transport"
 
-// Takedowns exchanges moderators' statements, and is also its own answer. docs/takedown.md specifies its body.
+// Takedowns exchanges moderators' statements, and is also its own answer. docs/formats.md specifies its body.
 type Takedowns struct{}
 
 // Type implements Message.

@@ -9,8 +9,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/transport"
 )
 
-// VoterCall has a CBOR array of ShardRequest as its body. VoterReply answers it. docs/not-found.md
-// specifies both.
+// VoterCall has a CBOR array of ShardRequest as its body. VoterReply answers it. A call has
+// up to 16 requests, or only one that has a page or several statements. A refused request gets null.
 type VoterCall struct {
 	// RepairAuthorization is a publisher's signature of the caller's key.
 	RepairAuthorization identity.Authorization `cbor:"1,keyasint,omitempty"`
