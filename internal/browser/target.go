@@ -127,7 +127,7 @@ func listAnchors(reference catalog.Reference) []Anchor {
 }
 
 func (a Anchor) newChild(name string) Anchor {
-	return Anchor{Name: strings.ToValidUTF8(name, "\ufffd"), Link: a.Link + "/" + url.PathEscape(name)}
+	return Anchor{Name: link.FormatName(name), Link: a.Link + "/" + url.PathEscape(name)}
 }
 
 func formatRoot(reference catalog.Reference) string {

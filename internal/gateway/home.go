@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/lumen-archive/lumen/internal/link"
 	"github.com/lumen-archive/lumen/internal/search"
 )
 
@@ -96,10 +97,10 @@ func (g *gateway) buildResultRow(result search.Result) resultRow {
 		row.Byline = formatByline(result)
 		return row
 	}
-	row.Heading = formatName(path.Base(result.Path))
+	row.Heading = link.FormatName(path.Base(result.Path))
 	row.URL = work.formatURL(pathView, result.Path)
 	if directory := path.Dir(result.Path); directory != "." {
-		row.Directory = anchor{Name: formatName(directory), URL: work.formatURL(pathView, directory) + "/?list"}
+		row.Directory = anchor{Name: link.FormatName(directory), URL: work.formatURL(pathView, directory) + "/?list"}
 	}
 	return row
 }

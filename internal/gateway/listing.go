@@ -20,6 +20,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/link"
 	"github.com/lumen-archive/lumen/internal/manifest"
 )
 
@@ -115,12 +116,12 @@ type listingHeading struct {
 }
 
 func (g *gateway) buildHeading(r *http.Request, t target, directory files.Item) (listingHeading, error) {
-	heading := listingHeading{layout: g.buildLayout(r), Heading: "Index of /" + formatName(t.path), Name: t.root.String()}
+	heading := listingHeading{layout: g.buildLayout(r), Heading: "Index of /" + link.FormatName(t.path), Name: t.root.String()}
 	heading.WorkURL = heading.HomeURL + t.formatWorkURL()
 	heading.WebClientURL = g.formatWebClientURL(r, t)
 	if t.name != "" {
 		heading.Name = t.publisher + "/" + t.name
-		heading.Heading = formatName(path.Join(heading.Name, t.path))
+		heading.Heading = link.FormatName(path.Join(heading.Name, t.path))
 	}
 	if hasFlag(r, "list") {
 		heading.Query = "?list"
@@ -134,7 +135,7 @@ func (g *gateway) buildHeading(r *http.Request, t target, directory files.Item) 
 		if distance := len(names) - index; index == 0 || distance <= maxBreadcrumbCount {
 			heading.Parents = append(heading.Parents, anchor{Name: heading.Name, URL: strings.Repeat("../", distance) + heading.Query})
 		}
-		heading.Name = formatName(name)
+		heading.Name = link.FormatName(name)
 	}
 	var directoryCount, fileCount, size int64
 	for item, err := range g.resolver.List(r.Context(), directory) {
@@ -153,8 +154,6 @@ func (g *gateway) buildHeading(r *http.Request, t target, directory files.Item) 
 		english.Plural(int(fileCount), "file", ""), formatSize(size))
 	return heading, nil
 }
-
-func formatName(name string) string { return strings.ToValidUTF8(name, "\ufffd") }
 
 type listingRow struct {
 	Entry  anchor
@@ -222,10 +221,10 @@ func formatEntryURL(name string) string {
 }
 
 func (g *gateway) buildRow(ctx context.Context, root manifest.CID, item files.Item, directoryQuery string, followedLinks []string) (listingRow, error) {
-	entry := anchor{Name: formatName(item.Name), URL: formatEntryURL(item.Name)}
+	entry := anchor{Name: link.FormatName(item.Name), URL: formatEntryURL(item.Name)}
 	var detail string
 	if item.Type == manifest.EntrySymlink {
-		detail = "→ " + formatName(item.Target)
+		detail = "→ " + link.FormatName(item.Target)
 		linkPath := item.Path()
 		var err error
 		item, err = g.resolver.Stat(ctx, root, linkPath)

@@ -167,3 +167,15 @@ func TestWorkPageLeadsToEachEditionThatIsNotDenied(t *testing.T) {
 	v.open("/work/Lucia/letters@1").click(names.entries[0].CID.String()).click("may.txt").requireText("first")
 	v.open("/work/Lucia/letters@2").requireText("taken down")
 }
+
+// F861: with U+202E, a browser displays this name as invoiceexe.txt.
+func TestFileNameCannotReverseItsExtension(t *testing.T) {
+	store, names := new(filestest.Store), new(entryCatalog)
+	names.addEdition("letters", putTree(t, store, map[string]string{"invoice\u202etxt.exe": "content"}), nil)
+	v := newVisitor(t, store, Config{Catalog: names})
+	for _, page := range []string{"/lumen/Lucia/letters/", "/work/Lucia/letters"} {
+		if v.open(page).click("invoicetxt.exe"); v.body != "content" {
+			t.Errorf("the link on %s leads to %.80q, expected the file", page, v.body)
+		}
+	}
+}

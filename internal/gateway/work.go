@@ -17,6 +17,7 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/link"
 	"github.com/lumen-archive/lumen/internal/manifest"
 	"github.com/lumen-archive/lumen/internal/search"
 )
@@ -73,9 +74,9 @@ func (g *gateway) serveWork(w *response, r *http.Request) error {
 	page.WebClientURL = g.formatWebClientURL(r, t)
 	if item.Name != "" {
 		page.Byline = "In " + page.Heading
-		page.Heading = formatName(item.Name)
+		page.Heading = link.FormatName(item.Name)
 	}
-	page.Permanent = anchor{Name: formatName(path.Join(t.root.String(), item.Path())), URL: page.HomeURL + target{root: t.root}.formatURL(pathView, item.Path())}
+	page.Permanent = anchor{Name: link.FormatName(path.Join(t.root.String(), item.Path())), URL: page.HomeURL + target{root: t.root}.formatURL(pathView, item.Path())}
 	if !item.IsDirectory() {
 		addFileActions(&page, t, item)
 	} else if err := g.addDirectory(r, &page, t, item); err != nil {
@@ -180,7 +181,7 @@ func (g *gateway) addDirectory(r *http.Request, page *workPage, t target, direct
 	work.CID = t.root
 	for index, verdict := range g.getFilter().CheckFiles(r.Context(), work, entries) {
 		entry := entries[index]
-		row := listingRow{Entry: anchor{Name: formatName(entry.Name), URL: directoryURL + escapePath(entry.Name)}, Detail: formatSize(entry.Content.Size)}
+		row := listingRow{Entry: anchor{Name: link.FormatName(entry.Name), URL: directoryURL + escapePath(entry.Name)}, Detail: formatSize(entry.Content.Size)}
 		if entry.Type == manifest.EntryDirectory {
 			row = listingRow{Entry: anchor{Name: row.Entry.Name + "/", URL: row.Entry.URL + "/?list"}}
 		}

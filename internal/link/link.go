@@ -135,3 +135,14 @@ func ParseSite(label, filePath string) (references []catalog.Reference, err erro
 	}
 	return references, nil
 }
+
+// FormatName returns a file name as the text of a link: valid UTF-8 without the bidirectional embeddings,
+// overrides and isolates of UAX #9, which can display an extension in the middle of the name.
+func FormatName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if '\u202a' <= character && character <= '\u202e' || '\u2066' <= character && character <= '\u2069' {
+			return -1
+		}
+		return character
+	}, strings.ToValidUTF8(name, "\ufffd"))
+}
