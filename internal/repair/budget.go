@@ -70,15 +70,15 @@ func (b *budget) estimateDuration(byteCount int64) time.Duration {
 	return time.Duration(min(byteCount/rate, math.MaxInt32)) * time.Second
 }
 
-// getRate returns the bytes per second that repair may send now. SendRate includes repair itself, so
+// computeRepairRate returns the bytes per second that repair may send now. SendRate includes repair itself, so
 // an always-on node settles at three quarters of the uplink that its other traffic leaves.
-func (s *Service) getRate() int64 {
-	if s.config.Rate > 0 {
-		return s.config.Rate
+func computeRepairRate(configuredRate int64, endpoint *rpc.Endpoint) int64 {
+	if configuredRate > 0 {
+		return configuredRate
 	}
-	if record, _ := s.Endpoint.Self.GetRecord(); !record.AlwaysOn {
+	if record, _ := endpoint.Self.GetRecord(); !record.AlwaysOn {
 		return DefaultRate
 	}
-	load := s.Endpoint.Transport.GetLoad()
+	load := endpoint.Transport.GetLoad()
 	return max(3*(load.UplinkRate-load.SendRate), DefaultRate)
 }

@@ -55,7 +55,7 @@ func (s *Service) CheckChunk(ctx context.Context, key chunk.Key) (Health, error)
 // surveyOnce is one attempt of surveyChunk.
 func (s *Service) surveyOnce(ctx context.Context, key chunk.Key, depth surveyDepth) (*survey, error) {
 	s.Endpoint.Transport.DownloadCap.Wait(ctx, proofSurveyBytes)
-	neighborhood, err := s.findHolders(ctx, key)
+	neighborhood, err := s.locator.findHolders(ctx, key)
 	if err != nil {
 		return nil, fmt.Errorf("find the holders of %s: %w", key, wrapLookupError(ctx, err))
 	}
@@ -110,7 +110,7 @@ func (s *Service) requestOptionalReplicas(ctx context.Context, v *survey) {
 	sources, targetCount := placement.Rank(v.key, v.listSources()), s.getReplicaCount(v.key)
 	if len(sources) < targetCount {
 		request := &wire.Repair{Keys: []chunk.Key{v.key}, ReachableCount: uint8(len(sources)), TargetCount: uint8(targetCount)}
-		_, _ = s.callWhileBusy(ctx, sources[0], request, &wire.Accept{}, 0) // The next failed rewrite asks again.
+		_, _ = callWhileBusy(ctx, s.Endpoint, sources[0], request, &wire.Accept{}, 0) // The next failed rewrite asks again.
 	}
 }
 
@@ -154,7 +154,7 @@ func (s *Service) requestRepair(ctx context.Context, before *survey, source wire
 	request := &wire.Repair{Keys: []chunk.Key{key}, ReachableCount: userLevel, TargetCount: placement.ReplicaCount}
 	if source.ID == s.Endpoint.Self.ID {
 		s.enqueueRequest(request)
-	} else if _, err := s.callWhileBusy(ctx, source, request, &wire.Accept{}, 0); err != nil {
+	} else if _, err := callWhileBusy(ctx, s.Endpoint, source, request, &wire.Accept{}, 0); err != nil {
 		return before, context.Cause(ctx)
 	}
 	for startTime := time.Now(); rpc.Sleep(ctx, repairPollDelay); {

@@ -41,7 +41,7 @@ func (s *Service) handleRepair(request *rpc.Request, message *wire.Repair) {
 	case len(message.Holders) > 0:
 		s.watcher.applyNotice(*message.Query, message.Holders)
 		request.Reply(&wire.Accept{})
-	case message.Verify && s.isStored(*message.Query):
+	case message.Verify && hasReplica(s.Store, *message.Query):
 		s.replyAfterVerifying(request, *message.Query)
 	default:
 		request.Reply(s.describeHolding(*message.Query))

@@ -138,7 +138,7 @@ func (s *Service) handOffChunk(ctx context.Context, job upload.Job) error {
 		return err
 	}
 	s.Records.ReportRemoved(key)
-	s.notifyHolders(ctx, key, signers, s.watcher.removeChunk(key))
+	s.watcher.notifyHolders(ctx, key, signers, s.watcher.removeChunk(key))
 	return nil
 }
 

@@ -39,7 +39,7 @@ func (s *Service) ConfirmReplica(ctx context.Context, key chunk.Key, candidate w
 		})
 	}
 	startQuery(surveyedHolder{contact: candidate})
-	neighborhood, _ := s.findHolders(ctx, key) // After a failure, candidate remains.
+	neighborhood, _ := s.locator.findHolders(ctx, key) // After a failure, candidate remains.
 	recorded := &survey{key: key}
 	recorded.addRecorded(neighborhood.Replicas)
 	for _, holder := range recorded.holders {
@@ -52,12 +52,18 @@ func (s *Service) ConfirmReplica(ctx context.Context, key chunk.Key, candidate w
 	return nil
 }
 
+// holderLocator reads the holders of a chunk from the provider tables of other nodes.
+type holderLocator struct {
+	endpoint *rpc.Endpoint
+	finder   *lookup.Finder
+}
+
 // findHolders is Finder.FindHolders that also reads the tables of another address family. Replicas may have duplicates.
-func (s *Service) findHolders(ctx context.Context, key chunk.Key) (lookup.Neighborhood, error) {
-	found, err := s.Finder.FindHolders(ctx, key)
+func (l holderLocator) findHolders(ctx context.Context, key chunk.Key) (lookup.Neighborhood, error) {
+	found, err := l.finder.FindHolders(ctx, key)
 	// Tables of another address family are listed as attached, and only a GET is relayed.
-	if own, _ := s.Endpoint.Self.GetRecord(); err == nil && len(found.Replicas) < placement.ReplicaCount && own.Families.IsSingle() {
-		replicas, unreadCount := s.collectReplicas(ctx, found.Attached[:min(len(found.Attached), routing.NeighborhoodSize)], key)
+	if own, _ := l.endpoint.Self.GetRecord(); err == nil && len(found.Replicas) < placement.ReplicaCount && own.Families.IsSingle() {
+		replicas, unreadCount := l.collectReplicas(ctx, found.Attached[:min(len(found.Attached), routing.NeighborhoodSize)], key)
 		found.Replicas = append(found.Replicas, replicas...)
 		// For an IPv4 host, nearly all attached nodes are behind NAT and have no table. They must not stop a repair.
 		if own.Families == identity.FamilyIPv6 && len(found.Replicas) < placement.ReplicaCount && unreadCount >= placement.ReplicaCount {
@@ -67,14 +73,14 @@ func (s *Service) findHolders(ctx context.Context, key chunk.Key) (lookup.Neighb
 	return found, err
 }
 
-func (s *Service) collectReplicas(ctx context.Context, keepers []wire.Contact, key chunk.Key) (replicas []wire.Contact, unreadCount int) {
+func (l holderLocator) collectReplicas(ctx context.Context, keepers []wire.Contact, key chunk.Key) (replicas []wire.Contact, unreadCount int) {
 	lists := make([][]wire.Contact, len(keepers))
 	var failureCount atomic.Int32
 	var group sync.WaitGroup
 	for index, keeper := range keepers {
 		group.Go(func() {
 			var isRead bool
-			if lists[index], isRead = s.listReplicas(ctx, keeper, key); !isRead {
+			if lists[index], isRead = l.listReplicas(ctx, keeper, key); !isRead {
 				failureCount.Add(1)
 			}
 		})
@@ -85,10 +91,10 @@ func (s *Service) collectReplicas(ctx context.Context, keepers []wire.Contact, k
 
 // listReplicas sends a GET for no blocks, which a node answers with the other holders that it
 // has on record.
-func (s *Service) listReplicas(ctx context.Context, keeper wire.Contact, key chunk.Key) (replicas []wire.Contact, isRead bool) {
+func (l holderLocator) listReplicas(ctx context.Context, keeper wire.Contact, key chunk.Key) (replicas []wire.Contact, isRead bool) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	response, err := s.Endpoint.Exchange(ctx, keeper, wire.Encode(&wire.Get{Key: key, Providers: true}), 0)
+	response, err := l.endpoint.Exchange(ctx, keeper, wire.Encode(&wire.Get{Key: key, Providers: true}), 0)
 	var peers wire.Peers
 	var data wire.Data
 	if rpc.Decode(response, err, &peers) != nil && rpc.Decode(response, err, &data) != nil {

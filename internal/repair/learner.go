@@ -84,7 +84,7 @@ func (l *learner) selectChunks() {
 
 // findRecordedHolders first asks the nearest known neighbors of key. A lookup follows only if they list
 // no other holder, as when the key is distant or its records have spilled.
-func (s *Service) findRecordedHolders(ctx context.Context, key chunk.Key) (holders []identity.PublicKey, err error) {
+func (l holderLocator) findRecordedHolders(ctx context.Context, key chunk.Key) (holders []identity.PublicKey, err error) {
 	addHolders := func(replicas []wire.Contact) {
 		for _, contact := range replicas {
 			if !slices.Contains(holders, contact.Key) {
@@ -92,8 +92,8 @@ func (s *Service) findRecordedHolders(ctx context.Context, key chunk.Key) (holde
 			}
 		}
 	}
-	for _, keeper := range s.Endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(key), Count: informantCount}) {
-		replicas, _ := s.listReplicas(ctx, keeper, key)
+	for _, keeper := range l.endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(key), Count: informantCount}) {
+		replicas, _ := l.listReplicas(ctx, keeper, key)
 		addHolders(replicas)
 		if len(holders) >= placement.ReplicaCount {
 			break
@@ -102,7 +102,7 @@ func (s *Service) findRecordedHolders(ctx context.Context, key chunk.Key) (holde
 	if len(holders) > 1 {
 		return holders, nil
 	}
-	neighborhood, _ := s.findHolders(ctx, key) // After a failure, the survey looks again.
+	neighborhood, _ := l.findHolders(ctx, key) // After a failure, the survey looks again.
 	addHolders(neighborhood.Replicas)
 	return holders, ctx.Err()
 }

@@ -27,7 +27,7 @@ func (s *Service) surveyChunk(ctx context.Context, key chunk.Key, depth surveyDe
 	}
 	isInDoubt := depth == fullDepth && (len(first.holders) == 0 || slices.ContainsFunc(first.holders, isUnconfirmedFailure))
 	if isInDoubt || (len(first.holders) > 0 && len(first.listContacts(Unreachable)) == len(first.holders)) {
-		err = s.checkOwnLink(ctx, key)
+		err = s.locator.checkOwnLink(ctx, key)
 	}
 	if err != nil || !isInDoubt {
 		return first, err
@@ -36,7 +36,7 @@ func (s *Service) surveyChunk(ctx context.Context, key chunk.Key, depth surveyDe
 	if err != nil || !slices.ContainsFunc(repeated.holders, isUnconfirmedFailure) {
 		return repeated, err
 	}
-	if err := s.checkOwnLink(ctx, key); err != nil {
+	if err := s.locator.checkOwnLink(ctx, key); err != nil {
 		return nil, err
 	}
 	for index, holder := range repeated.holders {
@@ -55,8 +55,8 @@ func isUnconfirmedFailure(holder surveyedHolder) bool {
 	return holder.status == Unreachable && holder.hasTimedOut
 }
 
-func (s *Service) checkOwnLink(ctx context.Context, key chunk.Key) error {
-	if _, err := s.Finder.FindClosest(ctx, identity.NodeID(key), routing.NeighborhoodSize); err != nil {
+func (l holderLocator) checkOwnLink(ctx context.Context, key chunk.Key) error {
+	if _, err := l.finder.FindClosest(ctx, identity.NodeID(key), routing.NeighborhoodSize); err != nil {
 		return fmt.Errorf("reach the holders of %s: %w", key, wrapLookupError(ctx, err))
 	}
 	return nil

@@ -28,7 +28,7 @@ const (
 // ProbeChunk usually costs two small requests: one to a provider table, and one to a holder. Any result but
 // Live takes a full survey. An error means that the liveness is unknown.
 func (s *Service) ProbeChunk(ctx context.Context, key chunk.Key) (Liveness, error) {
-	if s.isStored(key) && s.examineOwnReplica(ctx, key, claimDepth) == Verified || s.hasClaimedReplica(ctx, key) {
+	if hasReplica(s.Store, key) && s.examineOwnReplica(ctx, key, claimDepth) == Verified || s.hasClaimedReplica(ctx, key) {
 		return Live, nil
 	}
 	v, err := s.surveyOnce(ctx, key, claimDepth)
@@ -55,7 +55,7 @@ func (s *Service) hasClaimedReplica(ctx context.Context, key chunk.Key) bool {
 	if len(closest) == 0 {
 		return false
 	}
-	recorded, _ := s.listReplicas(ctx, closest[0], key)
+	recorded, _ := s.locator.listReplicas(ctx, closest[0], key)
 	// A holder with an address of its own needs no relay.
 	slices.SortStableFunc(recorded, func(a, b wire.Contact) int { return b.Address.Compare(a.Address) })
 	return slices.ContainsFunc(recorded[:min(len(recorded), maxClaimQueries)], func(holder wire.Contact) bool {

@@ -74,12 +74,12 @@ func (s *Service) runMonitor(ctx context.Context) {
 	maxElapsed := 2*interval/ticksPerScan + probeTimeout
 	// After a gap, the states of holders are out of date until each has been probed again.
 	var staleUntil time.Time
-	for tickedAt, tickCount := time.Now(), 0; s.sleepWithJitter(ctx, interval/ticksPerScan); {
+	for tickedAt, tickCount := time.Now(), 0; s.random.sleepWithJitter(ctx, interval/ticksPerScan); {
 		// A longer time is a pause of this node, during which nothing was observed. Only the wall clock shows a suspension.
 		elapsed := min(time.Since(tickedAt), maxElapsed)
 		hasGap := time.Since(tickedAt.Round(0)) > s.config.UrgentDelay+maxElapsed
 		tickedAt = time.Now()
-		isConnected := s.isConnected()
+		isConnected := isConnected(s.Endpoint)
 		if hasGap || !isConnected {
 			s.massLosses.forgetObservations()
 			staleUntil = tickedAt.Add(s.config.UrgentDelay / 2)

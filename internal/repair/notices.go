@@ -67,22 +67,22 @@ func (w *watcher) resolveDoubts(ctx context.Context, doubts []doubt) {
 
 // notifyHolders tells each of a chunk's holders about the others, and tells others about them too. One that
 // misses it is told by the new holders' comparisons, or learns it from its own survey.
-func (s *Service) notifyHolders(ctx context.Context, key chunk.Key, holders, others []identity.PublicKey) {
+func (w *watcher) notifyHolders(ctx context.Context, key chunk.Key, holders, others []identity.PublicKey) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	request := &wire.Repair{Query: &key}
 	for _, holder := range holders[:min(len(holders), maxCoholders+1)] {
 		// The receiver's timer of a holder starts at 0, so one that has ceased to count is left out.
-		if tracked, absence := s.presence.findHolder(provider.GetHolderTag(holder)); tracked.State != placement.Absent || absence < s.config.AbsenceTimeout {
+		if tracked, absence := w.presence.findHolder(provider.GetHolderTag(holder)); tracked.State != placement.Absent || absence < w.config.AbsenceTimeout {
 			request.Holders = append(request.Holders, newContact(holder))
 		}
 	}
 	var group sync.WaitGroup
 	receivers := slices.Concat(holders, others)
 	for index, receiver := range receivers {
-		isOther := receiver != s.Endpoint.Self.KeyPair.Public() && slices.Index(receivers, receiver) == index
-		if isOther && !s.presence.isAbsent(receiver) {
-			group.Go(func() { s.watcher.tryRoutes(ctx, s.watcher.findRoute(receiver), false, request) })
+		isOther := receiver != w.endpoint.Self.KeyPair.Public() && slices.Index(receivers, receiver) == index
+		if isOther && !w.presence.isAbsent(receiver) {
+			group.Go(func() { w.tryRoutes(ctx, w.findRoute(receiver), false, request) })
 		}
 	}
 	group.Wait()

@@ -159,8 +159,6 @@ func (s *Service) getMembership(id identity.NodeID) placement.State {
 	return s.prober.findMembership(id).state
 }
 
-func (s *Service) isConnected() bool { return isConnected(s.Endpoint) }
-
 // isConnected reports whether the failure of others can be told from this node's own isolation.
 func isConnected(endpoint *rpc.Endpoint) bool {
 	isRecentlySeen := func(peer routing.Peer) bool {

@@ -26,7 +26,7 @@ const (
 func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surveyedHolder, depth surveyDepth) surveyedHolder {
 	id := holder.contact.ID
 	if id == s.Endpoint.Self.ID && s.Store != nil {
-		holder.contact = s.getOwnContact()
+		holder.contact = getOwnContact(s.Endpoint.Self)
 		holder.size, _ = s.Store.GetSize(key)
 		holder.status = s.examineOwnReplica(ctx, key, depth)
 		if depth == fullDepth {
@@ -128,7 +128,7 @@ func (s *Service) examineOwnReplica(ctx context.Context, key chunk.Key, depth su
 		}
 	}
 	switch {
-	case !s.isStored(key):
+	case !hasReplica(s.Store, key):
 		return Missing
 	case s.Store.IsDamaged(key):
 		return Damaged
@@ -147,7 +147,7 @@ func (s *Service) queryHolder(ctx context.Context, route wire.Contact, query *wi
 		return s.describeHolding(*query.Query), nil
 	}
 	holding := new(wire.Holding)
-	response, err := s.callWhileBusy(ctx, route, query, holding, 0)
+	response, err := callWhileBusy(ctx, s.Endpoint, route, query, holding, 0)
 	if response.Type == wire.TypeAccept {
 		return nil, rpc.ErrOutdated // Its relay has not recognized it.
 	}
@@ -181,7 +181,7 @@ func (s *Service) requestBlocks(ctx context.Context, route wire.Contact, request
 	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
 	var data wire.Data
-	response, err := s.callWhileBusy(ctx, route, request, &data, maxBodySize)
+	response, err := callWhileBusy(ctx, s.Endpoint, route, request, &data, maxBodySize)
 	_, isBusy := rpc.GetRetryAfter(err)
 	switch {
 	case data.Damaged || rpc.IsRejected(err, wire.ReasonDamaged):
@@ -209,9 +209,9 @@ func isValidProof(key chunk.Key, index int, block, hashes []byte) bool {
 }
 
 // callWhileBusy repeats a request that is rejected as busy, for up to maxBusyWait.
-func (s *Service) callWhileBusy(ctx context.Context, route wire.Contact, request, reply wire.Message, maxBodySize int) (transport.Response, error) {
+func callWhileBusy(ctx context.Context, endpoint *rpc.Endpoint, route wire.Contact, request, reply wire.Message, maxBodySize int) (transport.Response, error) {
 	for startTime := time.Now(); ; {
-		response, err := s.Endpoint.CallWithBody(ctx, route, wire.Encode(request), reply, maxBodySize)
+		response, err := endpoint.CallWithBody(ctx, route, wire.Encode(request), reply, maxBodySize)
 		delay, isBusy := rpc.GetRetryAfter(err)
 		if !isBusy || time.Since(startTime)+delay > maxBusyWait || !rpc.Sleep(ctx, delay) {
 			return response, err

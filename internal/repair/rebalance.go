@@ -41,12 +41,12 @@ func (s *Service) runRebalancer(ctx context.Context) {
 	dueAt := time.Now().Add(s.config.getSlowInterval())
 	knownNeighbors, _ := lru.New[identity.NodeID, struct{}](maxKnownNeighbors) // Only a size below 1 is an error.
 	var cursor store.Location
-	for s.sleepWithJitter(ctx, joinPollInterval) {
+	for s.random.sleepWithJitter(ctx, joinPollInterval) {
 		if !s.mayMoveReplicas() {
 			continue
 		}
 		usage := s.Store.GetUsage()
-		pass := &rebalancePass{Service: s, cursor: &cursor, self: s.getOwnContact(), freeBytes: make(map[identity.NodeID]int64), full: make(map[identity.NodeID]bool)}
+		pass := &rebalancePass{Service: s, cursor: &cursor, self: getOwnContact(s.Endpoint.Self), freeBytes: make(map[identity.NodeID]int64), full: make(map[identity.NodeID]bool)}
 		pass.uploadLimit = s.Store.GetUploadLimit()
 		pass.isHalfFull = 2*usage.UsedBytes > pass.uploadLimit
 		pass.isFull = float64(usage.UsedBytes+chunk.MaxSize) > fullRatio*float64(pass.uploadLimit) || errors.Is(s.Store.GetWriteError(), store.ErrDiskFull)
@@ -158,7 +158,7 @@ func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 func (s *Service) newMoveJob(key chunk.Key, size int, coholders []wire.Contact, demand placement.Demand) upload.Job {
 	goal := s.getHandoffGoal(key)
 	goal.Demand = demand
-	goal.RequiresNewHost = !placement.SharesHost(s.getOwnContact(), coholders)
+	goal.RequiresNewHost = !placement.SharesHost(getOwnContact(s.Endpoint.Self), coholders)
 	return upload.Job{Key: key, Size: size, Goal: goal, YieldsReserve: true}
 }
 

@@ -37,7 +37,7 @@ func (s *Service) AdmitsRewriter(key chunk.Key, holder identity.PublicKey) bool 
 	if time.Since(list.surveyedAt) < rewriterTTL && slices.Contains(list.holders, holder) {
 		return true
 	}
-	if !list.isPending && s.isStored(key) {
+	if !list.isPending && hasReplica(s.Store, key) {
 		select {
 		case s.rewriterSurveys <- key:
 			list.isPending = true

@@ -74,10 +74,11 @@ type Stats struct {
 // Service is safe for concurrent use.
 type Service struct {
 	Dependencies
-	config Config
-	random lockedRandom
-	router *lookup.Router
-	proofs *semaphore.Weighted
+	config  Config
+	random  *lockedRandom
+	router  *lookup.Router
+	locator holderLocator
+	proofs  *semaphore.Weighted
 	// absences has the time at which a check confirmed that a holder does not answer.
 	absences *lru.Cache[identity.NodeID, time.Time]
 
@@ -117,8 +118,9 @@ type Service struct {
 // New loads the state of a storage node and registers its REPAIR handler. Nothing is sent until Run.
 func New(config Config, dependencies Dependencies) *Service {
 	s := &Service{
-		Dependencies: dependencies, config: config.WithDefaults(), random: lockedRandom{source: dependencies.Random},
-		router: lookup.NewRouter(dependencies.Finder), proofs: semaphore.NewWeighted(maxConcurrentProofs),
+		Dependencies: dependencies, config: config.WithDefaults(), random: &lockedRandom{source: dependencies.Random},
+		locator: holderLocator{endpoint: dependencies.Endpoint, finder: dependencies.Finder},
+		router:  lookup.NewRouter(dependencies.Finder), proofs: semaphore.NewWeighted(maxConcurrentProofs),
 	}
 	s.absences, _ = lru.New[identity.NodeID, time.Time](maxAbsenceCount) // Only a size below 1 is an error.
 	if !disk.IsAvailable || s.Store == nil {
@@ -130,7 +132,7 @@ func New(config Config, dependencies Dependencies) *Service {
 		return isStored
 	})
 	s.queue = newQueue()
-	s.budget = newBudget(s.getRate)
+	s.budget = newBudget(func() int64 { return computeRepairRate(s.config.Rate, s.Endpoint) })
 	s.refusals, _ = lru.New[chunk.Key, refusal](maxDelayedChunks) // Only a size below 1 is an error.
 	s.deferrals, _ = lru.New[chunk.Key, time.Time](maxDelayedChunks)
 	s.rewriters, _ = lru.New[chunk.Key, rewriterList](maxDelayedChunks)
@@ -196,28 +198,23 @@ func (s *Service) GetAbsence(tag provider.HolderTag) (absence time.Duration, isK
 	return s.presence.findProbedAbsence(tag)
 }
 
-// isStored also works in a client.
-func (s *Service) isStored(key chunk.Key) bool {
-	if s.Store == nil {
+// hasReplica also works in a client, whose replicas are nil.
+func hasReplica(replicas *store.Store, key chunk.Key) bool {
+	if replicas == nil {
 		return false
 	}
-	_, isStored := s.Store.GetSize(key)
+	_, isStored := replicas.GetSize(key)
 	return isStored
 }
 
 // getOwnContact returns this node as the planner sees it. Behind NAT, its relay is a placeholder.
-func (s *Service) getOwnContact() wire.Contact {
-	record, _ := s.Endpoint.Self.GetRecord()
+func getOwnContact(self *rpc.Self) wire.Contact {
+	record, _ := self.GetRecord()
 	contact := wire.NewContact(record)
 	if !contact.HasRoute() {
 		contact.Via = new(wire.Contact)
 	}
 	return contact
-}
-
-// sleepWithJitter keeps the nodes of a network out of phase. It returns false if ctx ends.
-func (s *Service) sleepWithJitter(ctx context.Context, mean time.Duration) bool {
-	return rpc.Sleep(ctx, mean*time.Duration(750+s.random.drawIndex(500))/1000)
 }
 
 // lockedRandom serializes the use of the node's generator.
@@ -231,4 +228,9 @@ func (r *lockedRandom) drawIndex(count int) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.source.IntN(count)
+}
+
+// sleepWithJitter keeps the nodes of a network out of phase. It returns false if ctx ends.
+func (r *lockedRandom) sleepWithJitter(ctx context.Context, mean time.Duration) bool {
+	return rpc.Sleep(ctx, mean*time.Duration(750+r.drawIndex(500))/1000)
 }

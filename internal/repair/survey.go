@@ -89,7 +89,7 @@ func (v *survey) addNamed(keys ...identity.PublicKey) {
 
 // runSurvey adds this node and its co-holders to v, if it has the chunk, and asks every holder.
 func (s *Service) runSurvey(ctx context.Context, v *survey, depth surveyDepth) {
-	if s.isStored(v.key) {
+	if hasReplica(s.Store, v.key) {
 		coholders, _ := s.coholders.appendCoholders([]identity.PublicKey{s.Endpoint.Self.KeyPair.Public()}, v.key)
 		v.addNamed(coholders...)
 	}

@@ -34,8 +34,8 @@ type tiering struct {
 // RunTiering moves replicas between fast and slow nodes until ctx ends.
 func (s *Service) RunTiering(ctx context.Context, demand *placement.DemandTracker) {
 	t := &tiering{Service: s, demand: demand}
-	for s.sleepWithJitter(ctx, tieringInterval) {
-		popular, self := demand.TakePopular(), s.getOwnContact()
+	for s.random.sleepWithJitter(ctx, tieringInterval) {
+		popular, self := demand.TakePopular(), getOwnContact(s.Endpoint.Self)
 		if !s.mayMoveReplicas() || self.Via != nil || len(popular) == 0 && t.getFreeRatio() >= placement.EvictionStartRatio {
 			continue
 		}
@@ -124,7 +124,7 @@ func (t *tiering) describeMove(key chunk.Key, demand placement.Demand) (job uplo
 
 // listHoldersWithoutSelf returns the holders of a chunk after this node's handoff.
 func (s *Service) listHoldersWithoutSelf(coholders []wire.Contact) []placement.Holder {
-	holders := []placement.Holder{{Contact: s.getOwnContact(), State: placement.Absent}}
+	holders := []placement.Holder{{Contact: getOwnContact(s.Endpoint.Self), State: placement.Absent}}
 	for _, coholder := range coholders {
 		// The route of a probe may lack the node's rate and weight.
 		if known, isKnown := s.Endpoint.Table.Find(coholder.ID); isKnown && coholder.Via == nil {

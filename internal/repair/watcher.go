@@ -72,14 +72,15 @@ func (s *Service) createWatcher() {
 	s.watcher.comparer = newComparer(s.watcher, s.coholders, s.config)
 	s.prober = &prober{
 		watcher: s.watcher, table: s.Table,
-		getOwnContact: s.getOwnContact, sleepWithJitter: s.sleepWithJitter, drawIndex: s.random.drawIndex,
+		getOwnContact:   func() wire.Contact { return getOwnContact(s.Endpoint.Self) },
+		sleepWithJitter: s.random.sleepWithJitter, drawIndex: s.random.drawIndex,
 	}
 }
 
 // runWatcher does all the work of noticing lost replicas, until ctx ends.
 func (s *Service) runWatcher(ctx context.Context) {
 	w, throttle := s.watcher, s.Endpoint.Throttle
-	learner := &learner{watcher: w, table: s.Table, findHolders: s.findRecordedHolders}
+	learner := &learner{watcher: w, table: s.Table, findHolders: s.locator.findRecordedHolders}
 	var group sync.WaitGroup
 	group.Go(func() { s.prober.runProbes(ctx) })
 	group.Go(func() { w.comparer.runComparisons(ctx, throttle.Wait) })
@@ -88,7 +89,7 @@ func (s *Service) runWatcher(ctx context.Context) {
 	group.Go(func() { s.shortages.runReports(ctx) })
 	// The first round reads only the node's own table. The second waits for no writer, only for the node to join.
 	learner.learnChunks(ctx)
-	for delay := s.config.getProbeTick(); s.sleepWithJitter(ctx, delay); delay = s.config.GetScanInterval() {
+	for delay := s.config.getProbeTick(); s.random.sleepWithJitter(ctx, delay); delay = s.config.GetScanInterval() {
 		learner.learnChunks(ctx)
 	}
 	group.Wait()

@@ -63,7 +63,7 @@ func (r *shortageReporter) sendBatch(ctx context.Context, losses []loss) {
 		switch {
 		case lost.isWithdrawal && computeKeeperDelay(lost.key, self.ID, neighbors) == 0:
 			holders = s.Table.Find(lost.key).Holders
-		case !lost.isWithdrawal && s.isStored(lost.key):
+		case !lost.isWithdrawal && hasReplica(s.Store, lost.key):
 			holders, _ = s.coholders.appendCoholders([]identity.PublicKey{self.KeyPair.Public()}, lost.key)
 		}
 		if candidates, missingCount := r.assessHolders(holders); missingCount > 0 && len(candidates) > 0 {

@@ -167,7 +167,7 @@ func (s *Service) sendCopies(ctx context.Context, v *survey, goal placement.Goal
 	}
 	coholders := s.listCoholders(v, receipts)
 	s.coholders.setCoholders(key, coholders)
-	s.notifyHolders(ctx, key, slices.Insert(coholders, 0, s.Endpoint.Self.KeyPair.Public()), nil)
+	s.watcher.notifyHolders(ctx, key, slices.Insert(coholders, 0, s.Endpoint.Self.KeyPair.Public()), nil)
 	createdCount := int64(v.countNewSigners(receipts))
 	s.createdReplicas.Add(createdCount)
 	s.createdBytes.Add(createdCount * int64(len(data)))
