@@ -107,7 +107,7 @@ func (s *Service) ReplaceDamagedReplica(ctx context.Context, key chunk.Key) erro
 // requestOptionalReplicas reports a shortage beyond the fifth replica of a healthy chunk. The other holders would
 // not notice it, because their scans count a damaged holder as present.
 func (s *Service) requestOptionalReplicas(ctx context.Context, v *survey) {
-	sources, targetCount := placement.Rank(v.key, v.listSources()), s.getReplicaCount(v.key)
+	sources, targetCount := placement.Rank(v.key, v.listSources()), s.assessor.getReplicaCount(v.key)
 	if len(sources) < targetCount {
 		request := &wire.Repair{Keys: []chunk.Key{v.key}, ReachableCount: uint8(len(sources)), TargetCount: uint8(targetCount)}
 		_, _ = callWhileBusy(ctx, s.Endpoint, sources[0], request, &wire.Accept{}, 0) // The next failed rewrite asks again.
@@ -153,7 +153,7 @@ func (s *Service) requestRepair(ctx context.Context, before *survey, source wire
 	key := before.key
 	request := &wire.Repair{Keys: []chunk.Key{key}, ReachableCount: userLevel, TargetCount: placement.ReplicaCount}
 	if source.ID == s.Endpoint.Self.ID {
-		s.enqueueRequest(request)
+		s.intake.enqueueRequest(request)
 	} else if _, err := callWhileBusy(ctx, s.Endpoint, source, request, &wire.Accept{}, 0); err != nil {
 		return before, context.Cause(ctx)
 	}

@@ -29,7 +29,7 @@ func (s *Service) handleRepair(request *rpc.Request, message *wire.Repair) {
 		request.Reply(wire.NewReject(wire.ReasonUnsupported, store.ErrUnavailable))
 		return
 	}
-	s.enqueueRequest(message)
+	s.intake.enqueueRequest(message)
 	if message.Suspect != nil {
 		s.presence.suspectHolder(*message.Suspect, message.Successor)
 	}

@@ -106,7 +106,7 @@ func (s *Service) runHandoffPass(ctx context.Context, targetBytes int64) *handof
 		}
 		group.Go(func() {
 			defer buffers.Release(weight)
-			pass.recordResult(size, s.handOffChunk(ctx, upload.Job{Key: key, Size: size, Goal: s.getHandoffGoal(key)}))
+			pass.recordResult(size, s.handOffChunk(ctx, upload.Job{Key: key, Size: size, Goal: s.assessor.getHandoffGoal(key)}))
 		})
 	}
 	group.Wait()
@@ -114,10 +114,10 @@ func (s *Service) runHandoffPass(ctx context.Context, targetBytes int64) *handof
 }
 
 // getHandoffGoal keeps the optional replicas that a chunk has, and leaves those that it lacks to repair.
-func (s *Service) getHandoffGoal(key chunk.Key) placement.Goal {
+func (r *assessor) getHandoffGoal(key chunk.Key) placement.Goal {
 	var current assessment
-	s.assessStoredChunk(&current, key)
-	return placement.Goal{Count: max(min(len(current.reachable), s.getReplicaCount(key)), placement.ReplicaCount)}
+	r.assessStoredChunk(&current, key)
+	return placement.Goal{Count: max(min(len(current.reachable), r.getReplicaCount(key)), placement.ReplicaCount)}
 }
 
 // handOffChunk deletes the chunk of job only after at least 5 other nodes have signed for it afresh, and readers can

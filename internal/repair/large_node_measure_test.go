@@ -53,7 +53,7 @@ func TestMeasureLargeNode(t *testing.T) {
 
 	heapBytes = measureHeap()
 	config := Config{}.WithDefaults()
-	s := &Service{config: config, coholders: index, presence: newPresenceTracker(config), massLosses: newMassLossDetector(config.GetPolicy(), nodes)}
+	s := &assessor{config: config, coholders: index, presence: newPresenceTracker(config), massLosses: newMassLossDetector(config.GetPolicy(), nodes)}
 	s.presence.setHolders(nil, nodes)
 	for number, node := range nodes {
 		s.presence.recordOutcome(node, number%8 > 0)

@@ -88,7 +88,7 @@ func (s *Service) runMonitor(ctx context.Context) {
 			continue
 		}
 		s.presence.advanceClock(elapsed)
-		hasNewLosses := tickedAt.After(staleUntil) && s.massLosses.observeHolders(s.listHolderReports())
+		hasNewLosses := tickedAt.After(staleUntil) && s.massLosses.observeHolders(s.assessor.listHolderReports())
 		if tickCount++; tickCount < ticksPerScan && !hasNewLosses {
 			continue
 		}
@@ -103,8 +103,8 @@ func (s *Service) runMonitor(ctx context.Context) {
 func (m *monitor) listSeverities() map[provider.HolderTag]int {
 	severities := make(map[provider.HolderTag]int)
 	for _, tag := range m.presence.listUnverified() {
-		if _, state := m.findHolderState(tag); m.policy.getSeverity(state) > 0 {
-			severities[tag] = m.policy.getSeverity(state)
+		if _, state := m.assessor.findHolderState(tag); m.assessor.policy.getSeverity(state) > 0 {
+			severities[tag] = m.assessor.policy.getSeverity(state)
 		}
 	}
 	return severities
@@ -115,14 +115,14 @@ func (m *monitor) listSeverities() map[provider.HolderTag]int {
 func (m *monitor) scanStoredChunks(worsened holderSet) {
 	livePeerCount := m.Endpoint.Table.CountLive()
 	// This spares a network of servers a search of the routing table for each chunk.
-	hasHomeNodes := placement.HasHomeNodes(m.listKnownClosest(chunk.Key(m.Endpoint.Self.ID)))
+	hasHomeNodes := placement.HasHomeNodes(m.assessor.listKnownClosest(chunk.Key(m.Endpoint.Self.ID)))
 	changed, isComplete := m.coholders.takeChangedPositions()
 	changed = append(changed, m.unprobed...)
 	slices.Sort(changed)
 	changed = slices.Compact(changed)
 	m.unprobed = nil
 	m.stored.scanKeys(scanChanges{holders: worsened, positions: changed, isIncomplete: !isComplete}, func(key chunk.Key) {
-		if !m.assessStoredChunk(&m.assessment, key) {
+		if !m.assessor.assessStoredChunk(&m.assessment, key) {
 			return
 		}
 		if position := keyspace.GetPosition(key); m.assessment.hasUnprobedHolder && len(m.unprobed) < maxChangedPositions {
@@ -137,14 +137,14 @@ func (m *monitor) scanStoredChunks(worsened holderSet) {
 // scheduleRepair follows the assessment of a stored chunk.
 func (m *monitor) scheduleRepair(key chunk.Key, livePeerCount int, hasHomeNodes bool) {
 	a, schedule := &m.assessment, &m.stored.schedule
-	requiredCount := m.policy.CountMissing(placement.ReplicaCount, a.states)
+	requiredCount := m.assessor.policy.CountMissing(placement.ReplicaCount, a.states)
 	missingCount := requiredCount
-	if m.canAddOptionalReplicas(a, livePeerCount) {
-		missingCount = m.policy.CountMissing(m.getReplicaCount(key), a.states)
+	if m.assessor.canAddOptionalReplicas(a, livePeerCount) {
+		missingCount = m.assessor.policy.CountMissing(m.assessor.getReplicaCount(key), a.states)
 	}
 	targetCount := len(a.reachable) + missingCount
 	if missingCount == 0 {
-		if needsSpread := m.seemsConcentrated(key, a.reachable) || hasHomeNodes && m.lacksHomeNode(key, a); !needsSpread {
+		if needsSpread := m.seemsConcentrated(key, a.reachable) || hasHomeNodes && m.assessor.lacksHomeNode(key, a); !needsSpread {
 			return
 		}
 		targetCount = placement.ReplicaCount
@@ -155,7 +155,7 @@ func (m *monitor) scheduleRepair(key chunk.Key, livePeerCount int, hasHomeNodes 
 		if len(a.reachable) < placement.UrgentReplicaCount {
 			schedule.limitDelay(key, urgentRetryScans)
 		}
-		m.enqueueChunk(key, len(a.reachable), targetCount)
+		m.intake.enqueueChunk(key, len(a.reachable), targetCount)
 	}
 }
 
@@ -175,11 +175,7 @@ func (m *monitor) computeHolderDelay(key chunk.Key, a *assessment, lacksOnlyOpti
 
 func (m *monitor) seemsConcentrated(key chunk.Key, reachable []wire.Contact) bool {
 	return len(reachable) >= placement.ReplicaCount && placement.SharesDomains(reachable) &&
-		placement.IsConcentrated(reachable, m.listKnownClosest(key))
-}
-
-func (s *Service) listKnownClosest(key chunk.Key) []wire.Contact {
-	return s.Endpoint.Table.FindClosest(routing.Query{Target: identity.NodeID(key), Count: routing.NeighborhoodSize})
+		placement.IsConcentrated(reachable, m.assessor.listKnownClosest(key))
 }
 
 // shortage is what the chunks of one REPAIR request have in common.
@@ -212,8 +208,8 @@ func (m *monitor) scanRecords(worsened holderSet) (reports []report) {
 	m.recorded.scanKeys(scanChanges{holders: worsened}, func(key chunk.Key) {
 		a := &m.assessment
 		a.tags = m.Table.GetIndex().AppendHolderTags(a.tags[:0], key)
-		m.assessHolders(a, a.tags)
-		missingCount := m.policy.CountMissing(placement.ReplicaCount, a.states)
+		m.assessor.assessHolders(a, a.tags)
+		missingCount := m.assessor.policy.CountMissing(placement.ReplicaCount, a.states)
 		if missingCount == 0 || len(a.reachable) == 0 {
 			return
 		}
@@ -268,7 +264,7 @@ func (s *Service) sendReports(ctx context.Context, reports []report) {
 		for batch := range slices.Chunk(keys[first.shortage], wire.MaxRepairKeys) {
 			request := &wire.Repair{Keys: batch, ReachableCount: uint8(first.reachableCount), TargetCount: uint8(first.targetCount)}
 			if first.contact.ID == s.Endpoint.Self.ID {
-				s.enqueueRequest(request)
+				s.intake.enqueueRequest(request)
 				continue
 			}
 			group.Go(func() error {

@@ -8,6 +8,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -141,20 +142,29 @@ func (q *queue) measureBacklog() (chunkCount int, byteCount int64) {
 	return chunkCount, byteCount
 }
 
+// taskIntake turns the shortages that this node and its peers report into tasks.
+type taskIntake struct {
+	queue           *queue
+	store           *store.Store
+	getReplicaCount func(chunk.Key) int
+	// onStaleReceipts gets the position of a reported chunk that this node does not have.
+	onStaleReceipts func(positions ...uint64)
+}
+
 // enqueueRequest lets no peer ask for optional replicas, whose number only the holders know.
-func (s *Service) enqueueRequest(message *wire.Repair) {
+func (i taskIntake) enqueueRequest(message *wire.Repair) {
 	for _, key := range message.Keys {
-		s.enqueueChunk(key, int(message.ReachableCount), min(int(message.TargetCount), s.getReplicaCount(key)))
+		i.enqueueChunk(key, int(message.ReachableCount), min(int(message.TargetCount), i.getReplicaCount(key)))
 	}
 }
 
-func (s *Service) enqueueChunk(key chunk.Key, reachableCount, targetCount int) {
-	size, isStored := s.Store.GetSize(key)
+func (i taskIntake) enqueueChunk(key chunk.Key, reachableCount, targetCount int) {
+	size, isStored := i.store.GetSize(key)
 	if !isStored {
-		s.Records.ReportStaleReceipts(keyspace.GetPosition(key))
+		i.onStaleReceipts(keyspace.GetPosition(key))
 		return
 	}
-	s.queue.pushTask(key, repairTask{
+	i.queue.pushTask(key, repairTask{
 		size: int32(size), level: uint8(min(reachableCount, placement.MaxReplicaCount)), targetCount: uint8(targetCount),
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/placement"
-	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/upload"
@@ -135,10 +134,10 @@ func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 		if p.Store.GetUsage().UsedBytes <= p.targetBytes || failureCount == maxMoveFailures || p.Store.IsPaused() || ctx.Err() != nil {
 			break
 		}
-		coholders, isKnown := p.listPresentCoholders(key)
+		coholders, isKnown := p.assessor.listPresentCoholders(key)
 		isComplete = isComplete && isKnown
 		size, _ := p.Store.GetSize(key)
-		job := p.newMoveJob(key, size, coholders, placement.LowDemand) // A fast node would evict the replica again.
+		job := p.assessor.newMoveJob(key, size, coholders, placement.LowDemand) // A fast node would evict the replica again.
 		if p.Store.GetUsage().UsedBytes > p.uploadLimit {
 			job.Goal.Count = placement.ReplicaCount // Optional replicas give way until the repair reserve is free again.
 		}
@@ -155,23 +154,11 @@ func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 }
 
 // newMoveJob returns a handoff that is optional, and so must not make a copy on a co-holder's host.
-func (s *Service) newMoveJob(key chunk.Key, size int, coholders []wire.Contact, demand placement.Demand) upload.Job {
-	goal := s.getHandoffGoal(key)
+func (r *assessor) newMoveJob(key chunk.Key, size int, coholders []wire.Contact, demand placement.Demand) upload.Job {
+	goal := r.getHandoffGoal(key)
 	goal.Demand = demand
-	goal.RequiresNewHost = !placement.SharesHost(getOwnContact(s.Endpoint.Self), coholders)
+	goal.RequiresNewHost = !placement.SharesHost(getOwnContact(r.endpoint.Self), coholders)
 	return upload.Job{Key: key, Size: size, Goal: goal, YieldsReserve: true}
-}
-
-func (s *Service) listPresentCoholders(key chunk.Key) (present []wire.Contact, isKnown bool) {
-	coholders, isKnown := s.coholders.appendCoholders(nil, key)
-	for _, coholder := range coholders {
-		holder, _ := s.presence.findHolder(provider.GetHolderTag(coholder))
-		isKnown = isKnown && holder.State != placement.Unknown
-		if holder.State == placement.Verified {
-			present = append(present, holder.Contact)
-		}
-	}
-	return present, isKnown
 }
 
 // shouldMove sends a request only to learn the room of a target, once in a pass.
@@ -197,7 +184,7 @@ func (p *rebalancePass) shouldMove(ctx context.Context, job upload.Job, coholder
 		return false
 	}
 	input.Full = p.full
-	input.Holders = p.listHoldersWithoutSelf(coholders)
+	input.Holders = p.assessor.listHoldersWithoutSelf(coholders)
 	for {
 		plan := placement.PlanCopies(input)
 		if plan.CopyCount == 0 {
@@ -218,11 +205,11 @@ func (p *rebalancePass) shouldMove(ctx context.Context, job upload.Job, coholder
 
 // isLastOfTooMany reports whether a large chunk has too many surplus replicas, and this node is the one to drop its own.
 func (p *rebalancePass) isLastOfTooMany(job upload.Job, coholders []wire.Contact) bool {
-	if job.Size < placement.MinLargeChunkSize || len(coholders) < p.getReplicaCount(job.Key)+placement.MaxSurplusCount {
+	if job.Size < placement.MinLargeChunkSize || len(coholders) < p.assessor.getReplicaCount(job.Key)+placement.MaxSurplusCount {
 		return false
 	}
 	var holders []wire.Contact
-	for _, holder := range p.listHoldersWithoutSelf(coholders) {
+	for _, holder := range p.assessor.listHoldersWithoutSelf(coholders) {
 		holders = append(holders, holder.Contact)
 	}
 	ranked := placement.RankForSize(job.Key, job.Size, holders)

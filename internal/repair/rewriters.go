@@ -70,7 +70,7 @@ func (s *Service) findRewriters(ctx context.Context, key chunk.Key) (holders []i
 	}
 	var states []HolderState
 	for _, holder := range v.holders {
-		tracked, state := s.findHolderState(provider.GetHolderTag(holder.contact.Key))
+		tracked, state := s.assessor.findHolderState(provider.GetHolderTag(holder.contact.Key))
 		switch {
 		case holder.status == Damaged:
 			holders = append(holders, holder.contact.Key)
@@ -80,7 +80,7 @@ func (s *Service) findRewriters(ctx context.Context, key chunk.Key) (holders []i
 			states = append(states, state) // A relayed denial may be the relay's own.
 		}
 	}
-	if s.policy.CountMissing(placement.ReplicaCount, states) == 0 {
+	if s.assessor.policy.CountMissing(placement.ReplicaCount, states) == 0 {
 		return nil
 	}
 	return holders

@@ -86,10 +86,11 @@ type Service struct {
 	coholders  *coholderIndex
 	watcher    *watcher
 	prober     *prober
+	assessor   *assessor
 	shortages  *shortageReporter
-	policy     Policy
 	massLosses *massLossDetector
 	queue      *queue
+	intake     taskIntake
 	budget     *budget
 	refusals   *lru.Cache[chunk.Key, refusal]
 	deferrals  *lru.Cache[chunk.Key, time.Time]
@@ -100,8 +101,6 @@ type Service struct {
 	scrubber   *scrubber
 	// verifyStartTime is nil unless the request that has verifyTurn is reading.
 	verifyStartTime atomic.Pointer[time.Time]
-	// optionalRefusalTime is when the network last had no room for an optional replica, or nil.
-	optionalRefusalTime atomic.Pointer[time.Time]
 	// copying has the keys of the chunks that workers are sending.
 	copying sync.Map
 	marks   *markWriter
@@ -131,7 +130,13 @@ func New(config Config, dependencies Dependencies) *Service {
 		_, isStored := s.Store.FindKey(position)
 		return isStored
 	})
+	s.massLosses = newMassLossDetector(s.config.GetPolicy(), nil)
+	s.assessor = &assessor{
+		config: s.config, policy: s.config.GetPolicy(), endpoint: s.Endpoint, store: s.Store,
+		presence: s.presence, coholders: s.coholders, massLosses: s.massLosses,
+	}
 	s.queue = newQueue()
+	s.intake = taskIntake{queue: s.queue, store: s.Store, getReplicaCount: s.assessor.getReplicaCount, onStaleReceipts: s.Records.ReportStaleReceipts}
 	s.budget = newBudget(func() int64 { return computeRepairRate(s.config.Rate, s.Endpoint) })
 	s.refusals, _ = lru.New[chunk.Key, refusal](maxDelayedChunks) // Only a size below 1 is an error.
 	s.deferrals, _ = lru.New[chunk.Key, time.Time](maxDelayedChunks)
@@ -147,8 +152,6 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.scrubber.cursor.Store(new(store.Location))
 	s.loadTimers()
 	s.createWatcher()
-	s.policy = s.config.GetPolicy()
-	s.massLosses = newMassLossDetector(s.policy, nil)
 	if s.Store.GetIndexError() == nil {
 		s.loadCoholders()
 	}

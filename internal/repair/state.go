@@ -21,8 +21,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunkfile"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/placement"
-	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 )
@@ -150,7 +148,7 @@ func (s *Service) runSaver(ctx context.Context) {
 		err := s.saveTimers()
 		if !isRunning || time.Since(compactedAt) >= s.config.getSlowInterval() {
 			compactedAt = time.Now()
-			s.coholders.compactIndex(s.hasDeparted)
+			s.coholders.compactIndex(s.assessor.hasDeparted)
 			err = errors.Join(err, s.saveCoholders(&savedChangeCount))
 		}
 		if err != nil {
@@ -185,10 +183,4 @@ func (s *Service) saveCoholders(savedChangeCount *uint64) error {
 	}
 	*savedChangeCount = changeCount
 	return nil
-}
-
-// hasDeparted reports whether a co-holder has long ceased to count, so that it can be forgotten.
-func (s *Service) hasDeparted(key identity.PublicKey) bool {
-	holder, absence := s.presence.findHolder(provider.GetHolderTag(key))
-	return holder.State == placement.Absent && absence > 2*s.config.AbsenceTimeout
 }

@@ -33,7 +33,7 @@ func (t *presenceTracker) recordOutcome(key identity.PublicKey, isPresent bool) 
 
 func TestHoldersBeyondTheTrackersBoundCountOnlyOnceTheyAnswer(t *testing.T) {
 	config, keys := Config{}.WithDefaults(), makeHolderKeys(maxTrackedHolders+5)
-	m := &monitor{Service: &Service{config: config, presence: newPresenceTracker(config), massLosses: newMassLossDetector(config.GetPolicy(), nil)}}
+	m := &assessor{config: config, presence: newPresenceTracker(config), massLosses: newMassLossDetector(config.GetPolicy(), nil)}
 	signers := m.presence.setHolders(keys, nil)
 	var tags []provider.HolderTag
 	for index, signer := range signers {
@@ -41,12 +41,13 @@ func TestHoldersBeyondTheTrackersBoundCountOnlyOnceTheyAnswer(t *testing.T) {
 		m.presence.recordOutcome(signer, index < 2)
 	}
 	m.presence.setHolders(keys, nil)
-	m.assessHolders(&m.assessment, tags)
-	reachable, missingCount := m.assessment.reachable, config.GetPolicy().CountMissing(placement.ReplicaCount, m.assessment.states)
+	var current assessment
+	m.assessHolders(&current, tags)
+	reachable, missingCount := current.reachable, config.GetPolicy().CountMissing(placement.ReplicaCount, current.states)
 	if len(reachable) != 2 || missingCount != 3 || len(m.presence.holders) > maxTrackedHolders {
 		t.Errorf("%d holders are reachable and %d missing, expected 2 and 3; %d are tracked", len(reachable), missingCount, len(m.presence.holders))
 	}
-	if _, isKnown := m.GetAbsence(tags[4]); isKnown {
+	if _, isKnown := (&Service{presence: m.presence}).GetAbsence(tags[4]); isKnown {
 		t.Error("an untracked holder has a known absence, so its records could expire")
 	}
 }

@@ -168,22 +168,3 @@ func (v *survey) listHolders() (holders []placement.Holder) {
 func (v *survey) countCopies(goal placement.Goal) int {
 	return placement.PlanCopies(placement.Input{Key: v.key, Goal: goal, Holders: v.listHolders(), Reachable: v.closest}).CopyCount
 }
-
-// listCoholders returns the nodes that have or may have the chunk, the most recently seen first.
-func (s *Service) listCoholders(v *survey, receipts []identity.Receipt) []identity.PublicKey {
-	var present, unreachable []identity.PublicKey
-	for _, receipt := range receipts {
-		present = append(present, receipt.Signer)
-	}
-	for _, holder := range v.holders {
-		switch {
-		case holder.contact.ID == s.Endpoint.Self.ID || slices.Contains(present, holder.contact.Key):
-		case holder.status == Verified || holder.status == Busy:
-			present = append(present, holder.contact.Key)
-		case (holder.status == Unreachable || holder.status == Unverified) && !s.hasDeparted(holder.contact.Key):
-			unreachable = append(unreachable, holder.contact.Key)
-		}
-	}
-	slices.SortStableFunc(unreachable, s.presence.compareAbsences)
-	return append(present, unreachable...)
-}

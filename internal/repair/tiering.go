@@ -111,23 +111,23 @@ func (t *tiering) appendSample(sample []chunk.Key) []chunk.Key {
 // absent the replica is not movable, because its handoff would replace that one too.
 func (t *tiering) describeMove(key chunk.Key, demand placement.Demand) (job upload.Job, input placement.Input, isMovable bool) {
 	size, isStored := t.Store.GetSize(key)
-	coholders, isKnown := t.listPresentCoholders(key)
+	coholders, isKnown := t.assessor.listPresentCoholders(key)
 	if !isStored || !isKnown || len(coholders) < placement.ReplicaCount-1 {
 		return job, input, false
 	}
-	job = t.newMoveJob(key, size, coholders, demand)
+	job = t.assessor.newMoveJob(key, size, coholders, demand)
 	input = t.Finder.Map.BuildInput(key, size)
 	input.Goal = job.Goal
-	input.Holders = t.listHoldersWithoutSelf(coholders)
+	input.Holders = t.assessor.listHoldersWithoutSelf(coholders)
 	return job, input, true
 }
 
 // listHoldersWithoutSelf returns the holders of a chunk after this node's handoff.
-func (s *Service) listHoldersWithoutSelf(coholders []wire.Contact) []placement.Holder {
-	holders := []placement.Holder{{Contact: getOwnContact(s.Endpoint.Self), State: placement.Absent}}
+func (r *assessor) listHoldersWithoutSelf(coholders []wire.Contact) []placement.Holder {
+	holders := []placement.Holder{{Contact: getOwnContact(r.endpoint.Self), State: placement.Absent}}
 	for _, coholder := range coholders {
 		// The route of a probe may lack the node's rate and weight.
-		if known, isKnown := s.Endpoint.Table.Find(coholder.ID); isKnown && coholder.Via == nil {
+		if known, isKnown := r.endpoint.Table.Find(coholder.ID); isKnown && coholder.Via == nil {
 			coholder = known.Contact
 		}
 		holders = append(holders, placement.Holder{Contact: coholder, State: placement.Verified})

@@ -86,15 +86,15 @@ func (r *shortageReporter) sendBatch(ctx context.Context, losses []loss) {
 func (r *shortageReporter) replaceOptionalReplicas(lost loss, livePeerCount int) (isShort bool) {
 	s := r.service
 	var current assessment
-	if !s.assessStoredChunk(&current, lost.key) || len(current.reachable) == 0 || !s.canAddOptionalReplicas(&current, livePeerCount) {
+	if !s.assessor.assessStoredChunk(&current, lost.key) || len(current.reachable) == 0 || !s.assessor.canAddOptionalReplicas(&current, livePeerCount) {
 		return false
 	}
-	missingCount := s.policy.CountMissing(s.getReplicaCount(lost.key), current.states)
+	missingCount := s.assessor.policy.CountMissing(s.assessor.getReplicaCount(lost.key), current.states)
 	if missingCount == 0 {
 		return false
 	}
 	if due := newReport(lost.key, current.reachable, missingCount, int(lost.attemptCount)); due.contact.ID == s.Endpoint.Self.ID {
-		s.enqueueChunk(lost.key, due.reachableCount, due.targetCount)
+		s.intake.enqueueChunk(lost.key, due.reachableCount, due.targetCount)
 	}
 	return true
 }
@@ -104,7 +104,7 @@ func (r *shortageReporter) assessHolders(keys []identity.PublicKey) (candidates 
 	s := r.service
 	var states []HolderState
 	for _, key := range keys {
-		holder, state := s.findHolderState(provider.GetHolderTag(key))
+		holder, state := s.assessor.findHolderState(provider.GetHolderTag(key))
 		if holder.State == placement.Unknown {
 			holder.Contact = newContact(key)
 			state.Absence = 0
@@ -117,5 +117,5 @@ func (r *shortageReporter) assessHolders(keys []identity.PublicKey) (candidates 
 		}
 		states = append(states, state)
 	}
-	return candidates, s.policy.CountMissing(placement.ReplicaCount, states)
+	return candidates, s.assessor.policy.CountMissing(placement.ReplicaCount, states)
 }

@@ -43,7 +43,7 @@ func (s *Service) runWorker(ctx context.Context) {
 		case refused == nil || next.getStage().Priority != wire.PriorityOptional:
 			s.failureLog.Do(func() { s.Logger.Warn("cannot repair a chunk", "key", key, "error", err) })
 		case refused.Cause == upload.CauseFull && refused.ReceiptCount == 0:
-			s.optionalRefusalTime.Store(new(time.Now()))
+			s.assessor.optionalRefusalTime.Store(new(time.Now()))
 		}
 	}
 }
@@ -68,7 +68,7 @@ func (s *Service) runTask(ctx context.Context, key chunk.Key, next repairTask) e
 		return err
 	}
 	if stageCount < int(next.targetCount) {
-		s.enqueueChunk(key, stageCount, int(next.targetCount))
+		s.intake.enqueueChunk(key, stageCount, int(next.targetCount))
 	}
 	return nil
 }
@@ -78,13 +78,13 @@ func (s *Service) runStage(ctx context.Context, key chunk.Key, next repairTask) 
 	if err := s.budget.acquireBytes(ctx, claimSurveyBytes); err != nil {
 		return err
 	}
-	claims := &survey{key: key, closest: s.listKnownClosest(key)}
+	claims := &survey{key: key, closest: s.assessor.listKnownClosest(key)}
 	s.runSurvey(ctx, claims, claimDepth)
-	s.coholders.setCoholders(key, s.listCoholders(claims, nil))
+	s.coholders.setCoholders(key, s.assessor.listCoholders(claims, nil))
 
 	goal := placement.Goal{Count: int(next.targetCount), CountsUnknown: true, Spreads: next.targetCount >= placement.ReplicaCount}
 	var current assessment
-	goal.RequiresHomeNode = s.assessStoredChunk(&current, key) && s.lacksHomeNode(key, &current)
+	goal.RequiresHomeNode = s.assessor.assessStoredChunk(&current, key) && s.assessor.lacksHomeNode(key, &current)
 	copyCount := claims.countCopies(goal)
 	if copyCount == 0 {
 		return nil
@@ -112,7 +112,7 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 	if err != nil {
 		return 0, err
 	}
-	s.coholders.setCoholders(key, s.listCoholders(v, nil))
+	s.coholders.setCoholders(key, s.assessor.listCoholders(v, nil))
 	// Durability comes first: while stored replicas are missing, a node with any denylist may take one.
 	if !v.hasStoredReplicas(goal) {
 		createdBytes, err = s.sendCopies(ctx, v.includeWithheldReplicas(), goal, nil)
@@ -158,14 +158,14 @@ func (s *Service) sendCopies(ctx context.Context, v *survey, goal placement.Goal
 		Key: key, Size: len(data), Data: data, Authorization: authorization, Goal: goal, Holders: v.listHolders(),
 		IsRepair: true, Serving: serving, ReplicaCount: s.Store.GetReplicaCount(key),
 		// After a mass loss, the urgent repairs of other chunks can need the whole reserve.
-		YieldsReserve: goal.CountsUnknown && !s.isOverdue(key),
+		YieldsReserve: goal.CountsUnknown && !s.assessor.isOverdue(key),
 		IsUnsaved:     isUnsaved,
 	})
 	receipts := replication.Receipts
 	if len(receipts) == 0 {
 		return 0, err
 	}
-	coholders := s.listCoholders(v, receipts)
+	coholders := s.assessor.listCoholders(v, receipts)
 	s.coholders.setCoholders(key, coholders)
 	s.watcher.notifyHolders(ctx, key, slices.Insert(coholders, 0, s.Endpoint.Self.KeyPair.Public()), nil)
 	createdCount := int64(v.countNewSigners(receipts))
