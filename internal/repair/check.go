@@ -33,7 +33,7 @@ var userGoal = placement.Goal{Count: placement.ReplicaCount, Spreads: true}
 type surveyFunc func(ctx context.Context, key chunk.Key) (*survey, error)
 
 // verifyHolders is a surveyFunc in which each holder reads its replica, and serves one block of it.
-func (s *Service) verifyHolders(ctx context.Context, key chunk.Key) (*survey, error) {
+func (s *surveyor) verifyHolders(ctx context.Context, key chunk.Key) (*survey, error) {
 	v, err := s.surveyChunk(ctx, key, fullDepth)
 	if err != nil {
 		return nil, err
@@ -45,7 +45,7 @@ func (s *Service) verifyHolders(ctx context.Context, key chunk.Key) (*survey, er
 // CheckChunk finds the holders of key and has each prove that it has all of the chunk. An error means that
 // the chunk's health is unknown.
 func (s *Service) CheckChunk(ctx context.Context, key chunk.Key) (Health, error) {
-	v, err := s.verifyHolders(ctx, key)
+	v, err := s.surveyor.verifyHolders(ctx, key)
 	if err != nil {
 		return Health{Key: key}, err
 	}
@@ -53,8 +53,8 @@ func (s *Service) CheckChunk(ctx context.Context, key chunk.Key) (Health, error)
 }
 
 // surveyOnce is one attempt of surveyChunk.
-func (s *Service) surveyOnce(ctx context.Context, key chunk.Key, depth surveyDepth) (*survey, error) {
-	s.Endpoint.Transport.DownloadCap.Wait(ctx, proofSurveyBytes)
+func (s *surveyor) surveyOnce(ctx context.Context, key chunk.Key, depth surveyDepth) (*survey, error) {
+	s.endpoint.Transport.DownloadCap.Wait(ctx, proofSurveyBytes)
 	neighborhood, err := s.locator.findHolders(ctx, key)
 	if err != nil {
 		return nil, fmt.Errorf("find the holders of %s: %w", key, wrapLookupError(ctx, err))
@@ -84,14 +84,14 @@ func (v *survey) getHealth() Health {
 // RepairChunk makes key healthy without waiting for absent holders, and returns its health afterwards.
 // That is also valid with ErrUnrepairable.
 func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error) {
-	return s.restoreHealth(ctx, key, s.verifyHolders)
+	return s.restoreHealth(ctx, key, s.surveyor.verifyHolders)
 }
 
 // ReplaceDamagedReplica is RepairChunk for a holder that cannot copy key itself.
 func (s *Service) ReplaceDamagedReplica(ctx context.Context, key chunk.Key) error {
 	var latest *survey
 	_, err := s.restoreHealth(ctx, key, func(ctx context.Context, key chunk.Key) (_ *survey, err error) {
-		if latest, err = s.surveyChunk(ctx, key, fullDepth); err != nil {
+		if latest, err = s.surveyor.surveyChunk(ctx, key, fullDepth); err != nil {
 			return nil, err
 		}
 		size, _ := s.Store.GetSize(key)
@@ -158,7 +158,7 @@ func (s *Service) requestRepair(ctx context.Context, before *survey, source wire
 		return before, context.Cause(ctx)
 	}
 	for startTime := time.Now(); rpc.Sleep(ctx, repairPollDelay); {
-		holding, err := s.queryHolder(ctx, source, &wire.Repair{Query: &key})
+		holding, err := s.surveyor.queryHolder(ctx, source, &wire.Repair{Query: &key})
 		if err != nil || !holding.IsQueued || time.Since(startTime) >= maxRepairWait {
 			return surveyHolders(ctx, key)
 		}

@@ -32,7 +32,7 @@ func (s *Service) ConfirmReplica(ctx context.Context, key chunk.Key, candidate w
 	var queries sync.WaitGroup
 	startQuery := func(holder surveyedHolder) {
 		queries.Go(func() {
-			if s.examineHolder(ctx, key, holder, proofDepth).claimsReplica {
+			if s.surveyor.examineHolder(ctx, key, holder, proofDepth).claimsReplica {
 				isConfirmed.Store(true)
 				cancel()
 			}

@@ -20,7 +20,7 @@ const (
 
 // surveyChunk starts from the provider records of key. An outage of this node's own link looks like a failure of
 // holders, so at fullDepth such a failure counts only if it repeats between two lookups that succeed.
-func (s *Service) surveyChunk(ctx context.Context, key chunk.Key, depth surveyDepth) (*survey, error) {
+func (s *surveyor) surveyChunk(ctx context.Context, key chunk.Key, depth surveyDepth) (*survey, error) {
 	first, err := s.surveyOnce(ctx, key, depth)
 	if err != nil {
 		return nil, err
@@ -71,7 +71,7 @@ func wrapLookupError(ctx context.Context, err error) error {
 }
 
 // isConfirmedAbsent reports whether surveyChunk has recently confirmed a failure of the holder id.
-func (s *Service) isConfirmedAbsent(id identity.NodeID) bool {
+func (s *surveyor) isConfirmedAbsent(id identity.NodeID) bool {
 	confirmedAt, _ := s.absences.Peek(id)
 	return time.Since(confirmedAt) < absenceTTL
 }

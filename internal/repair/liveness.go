@@ -28,12 +28,12 @@ const (
 // ProbeChunk usually costs two small requests: one to a provider table, and one to a holder. Any result but
 // Live takes a full survey. An error means that the liveness is unknown.
 func (s *Service) ProbeChunk(ctx context.Context, key chunk.Key) (Liveness, error) {
-	if hasReplica(s.Store, key) && s.examineOwnReplica(ctx, key, claimDepth) == Verified || s.hasClaimedReplica(ctx, key) {
+	if hasReplica(s.Store, key) && s.local.examineOwnReplica(ctx, key, claimDepth) == Verified || s.surveyor.hasClaimedReplica(ctx, key) {
 		return Live, nil
 	}
-	v, err := s.surveyOnce(ctx, key, claimDepth)
+	v, err := s.surveyor.surveyOnce(ctx, key, claimDepth)
 	if err == nil && !v.hasLiveHolder() {
-		v, err = s.surveyChunk(ctx, key, proofDepth) // Only this searches thoroughly for routes, but it also transfers blocks.
+		v, err = s.surveyor.surveyChunk(ctx, key, proofDepth) // Only this searches thoroughly for routes, but it also transfers blocks.
 	}
 	switch {
 	case err != nil:
@@ -50,8 +50,8 @@ func (v *survey) hasLiveHolder() bool {
 	return len(v.listSources())+len(v.listContacts(Unverified, Busy)) > 0
 }
 
-func (s *Service) hasClaimedReplica(ctx context.Context, key chunk.Key) bool {
-	closest, _ := s.Finder.EstimateClosest(ctx, identity.NodeID(key)) // After a failure, the survey reports the cause.
+func (s *surveyor) hasClaimedReplica(ctx context.Context, key chunk.Key) bool {
+	closest, _ := s.locator.finder.EstimateClosest(ctx, identity.NodeID(key)) // After a failure, the survey reports the cause.
 	if len(closest) == 0 {
 		return false
 	}

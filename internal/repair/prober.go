@@ -154,9 +154,8 @@ func (p *prober) findMembership(id identity.NodeID) membership {
 	return found
 }
 
-// getMembership returns Unknown for a node whose departure the routing table would not notice.
-func (s *Service) getMembership(id identity.NodeID) placement.State {
-	return s.prober.findMembership(id).state
+func (p *prober) isKnownAbsent(holder wire.Contact) bool {
+	return p.presence.isAbsent(holder.Key) && p.findMembership(holder.ID).state != placement.Verified
 }
 
 // isConnected reports whether the failure of others can be told from this node's own isolation.

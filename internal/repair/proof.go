@@ -5,8 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -23,20 +24,20 @@ const (
 )
 
 // examineHolder returns holder with its status and, if it answers, its route and co-holders.
-func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surveyedHolder, depth surveyDepth) surveyedHolder {
+func (s *surveyor) examineHolder(ctx context.Context, key chunk.Key, holder surveyedHolder, depth surveyDepth) surveyedHolder {
 	id := holder.contact.ID
-	if id == s.Endpoint.Self.ID && s.Store != nil {
-		holder.contact = getOwnContact(s.Endpoint.Self)
-		holder.size, _ = s.Store.GetSize(key)
-		holder.status = s.examineOwnReplica(ctx, key, depth)
+	if id == s.endpoint.Self.ID && s.local != nil {
+		holder.contact = getOwnContact(s.endpoint.Self)
+		holder.size, _ = s.local.store.GetSize(key)
+		holder.status = s.local.examineOwnReplica(ctx, key, depth)
 		if depth == fullDepth {
-			holder.denylistedBlocks = s.GetDenylistedBlocks(key, holder.size).Bytes()
-			holder.unpromisedBlocks = s.GetUnpromisedBlocks(key, holder.size).Bytes()
+			holder.denylistedBlocks = s.local.getDenylistedBlocks(key, holder.size).Bytes()
+			holder.unpromisedBlocks = s.local.getUnpromisedBlocks(key, holder.size).Bytes()
 		}
 		return holder
 	}
 	holder.status = Unreachable
-	isKnownAbsent := depth < fullDepth && s.presence.isAbsent(holder.contact.Key) && s.getMembership(id) != placement.Verified
+	isKnownAbsent := depth < fullDepth && s.isKnownAbsent(holder.contact)
 	hasFailedRecently := s.router.IsRecentlyUnreachable(id) && (depth < fullDepth || s.isConfirmedAbsent(id))
 	// A relay that lists the holder has just had contact with it.
 	if holder.contact.Via == nil && (isKnownAbsent || hasFailedRecently) {
@@ -71,7 +72,7 @@ func (s *Service) examineHolder(ctx context.Context, key chunk.Key, holder surve
 }
 
 // examineReplica follows a query of the node at route. holding is its answer.
-func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key chunk.Key, holding *wire.Holding, depth surveyDepth) examination {
+func (s *surveyor) examineReplica(ctx context.Context, route wire.Contact, key chunk.Key, holding *wire.Holding, depth surveyDepth) examination {
 	holding, err := s.waitForReplicaRead(ctx, route, key, holding)
 	_, isBusy := rpc.GetRetryAfter(err)
 	switch {
@@ -88,7 +89,7 @@ func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key ch
 		return examination{status: Unverified, claimsReplica: true, coholders: holding.Coholders}
 	}
 	size := int(min(holding.Size, chunk.MaxSize))
-	result := s.requestProof(ctx, route, key, size)
+	result := s.prover.requestProof(ctx, route, key, size)
 	result.claimsReplica, result.denylistedBlocks = true, holding.DenylistedBlocks
 	result.unpromisedBlocks = holding.UnpromisedBlocks
 	result.coholders = holding.Coholders
@@ -98,7 +99,7 @@ func (s *Service) examineReplica(ctx context.Context, route wire.Contact, key ch
 
 // waitForReplicaRead repeats the query of a holder that has had no time to read its replica, for up to
 // proofTimeout or until a query fails. It returns the last answer, also with an error.
-func (s *Service) waitForReplicaRead(ctx context.Context, route wire.Contact, key chunk.Key, holding *wire.Holding) (*wire.Holding, error) {
+func (s *surveyor) waitForReplicaRead(ctx context.Context, route wire.Contact, key chunk.Key, holding *wire.Holding) (*wire.Holding, error) {
 	for deadline := time.Now().Add(proofTimeout); holding.IsUnread && !holding.IsDamaged; {
 		if time.Now().After(deadline) || !rpc.Sleep(ctx, repairPollDelay) {
 			break
@@ -112,42 +113,16 @@ func (s *Service) waitForReplicaRead(ctx context.Context, route wire.Contact, ke
 	return holding, nil
 }
 
-func (s *Service) examineOwnReplica(ctx context.Context, key chunk.Key, depth surveyDepth) HolderStatus {
-	if s.Store.Err() != nil {
-		return Unreachable
-	}
-	var err error
-	if depth == fullDepth {
-		select {
-		case <-ctx.Done():
-			return Busy
-		case err = <-s.Store.Supervise(ctx, func(context.Context) error {
-			_, _, readErr := s.Store.Read(key)
-			return readErr
-		}):
-		}
-	}
-	switch {
-	case !hasReplica(s.Store, key):
-		return Missing
-	case s.Store.IsDamaged(key):
-		return Damaged
-	case err != nil:
-		return Unreachable
-	}
-	return Verified
-}
-
 // queryHolder returns the answer of the node at route to a request that has a Query.
-func (s *Service) queryHolder(ctx context.Context, route wire.Contact, query *wire.Repair) (*wire.Holding, error) {
-	if route.ID == s.Endpoint.Self.ID && s.Store != nil {
-		if err := s.Store.Err(); err != nil {
+func (s *surveyor) queryHolder(ctx context.Context, route wire.Contact, query *wire.Repair) (*wire.Holding, error) {
+	if route.ID == s.endpoint.Self.ID && s.local != nil {
+		if err := s.local.store.Err(); err != nil {
 			return nil, err
 		}
-		return s.describeHolding(*query.Query), nil
+		return s.local.describeHolding(*query.Query), nil
 	}
 	holding := new(wire.Holding)
-	response, err := callWhileBusy(ctx, s.Endpoint, route, query, holding, 0)
+	response, err := callWhileBusy(ctx, s.endpoint, route, query, holding, 0)
 	if response.Type == wire.TypeAccept {
 		return nil, rpc.ErrOutdated // Its relay has not recognized it.
 	}
@@ -157,12 +132,22 @@ func (s *Service) queryHolder(ctx context.Context, route wire.Contact, query *wi
 	return holding, nil
 }
 
+// replicaProver has a holder serve one block of a chunk.
+type replicaProver struct {
+	endpoint *rpc.Endpoint
+	random   *lockedRandom
+	// slots has the capacity maxConcurrentProofs.
+	slots *semaphore.Weighted
+	// confirmTakedown is Dependencies.ConfirmTakedown.
+	confirmTakedown func(ctx context.Context, holder wire.Contact, key chunk.Key, blockIndex int) bool
+}
+
 // requestProof asks for a random block of a chunk of the given size.
-func (s *Service) requestProof(ctx context.Context, route wire.Contact, key chunk.Key, size int) examination {
-	index := s.random.drawIndex(chunk.CountBlocks(size))
+func (p *replicaProver) requestProof(ctx context.Context, route wire.Contact, key chunk.Key, size int) examination {
+	index := p.random.drawIndex(chunk.CountBlocks(size))
 	request := &wire.Get{Key: key, FirstBlock: uint16(index), BlockCount: 1, Hashes: true}
 	blockBytes, hashBytes := request.GetBodyLayout(size)
-	result, body := s.requestBlocks(ctx, route, request, blockBytes+hashBytes)
+	result, body := p.requestBlocks(ctx, route, request, blockBytes+hashBytes)
 	if result.isWithheld {
 		return examination{status: result.status, size: size, isWithheld: true}
 	}
@@ -173,22 +158,22 @@ func (s *Service) requestProof(ctx context.Context, route wire.Contact, key chun
 }
 
 // requestBlocks returns the status Verified with a body that the caller has yet to verify.
-func (s *Service) requestBlocks(ctx context.Context, route wire.Contact, request *wire.Get, maxBodySize int) (examination, []byte) {
-	if s.proofs.Acquire(ctx, 1) != nil {
+func (p *replicaProver) requestBlocks(ctx context.Context, route wire.Contact, request *wire.Get, maxBodySize int) (examination, []byte) {
+	if p.slots.Acquire(ctx, 1) != nil {
 		return examination{status: Busy}, nil
 	}
-	defer s.proofs.Release(1)
+	defer p.slots.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
 	var data wire.Data
-	response, err := callWhileBusy(ctx, s.Endpoint, route, request, &data, maxBodySize)
+	response, err := callWhileBusy(ctx, p.endpoint, route, request, &data, maxBodySize)
 	_, isBusy := rpc.GetRetryAfter(err)
 	switch {
 	case data.Damaged || rpc.IsRejected(err, wire.ReasonDamaged):
 		return examination{status: Damaged}, nil
 	case isBusy:
 		return examination{status: Busy}, nil
-	case rpc.IsRejected(err, wire.ReasonBlocked) && s.ConfirmTakedown(ctx, route, request.Key, int(request.FirstBlock)):
+	case rpc.IsRejected(err, wire.ReasonBlocked) && p.confirmTakedown(ctx, route, request.Key, int(request.FirstBlock)):
 		return examination{status: Verified, isWithheld: true}, nil
 	case rpc.IsRejected(err, wire.ReasonBlocked):
 		return examination{status: Unreachable, isWithheld: true}, nil

@@ -260,7 +260,7 @@ func (p *rebalancePass) reserveRoom(ctx context.Context, target wire.Contact, si
 	if _, isAsked := p.freeBytes[target.ID]; !isAsked {
 		ctx, cancel := context.WithTimeout(ctx, listTimeout)
 		defer cancel()
-		if holding, _ := p.queryHolder(ctx, target, &wire.Repair{Query: new(chunk.Key)}); holding != nil {
+		if holding, _ := p.surveyor.queryHolder(ctx, target, &wire.Repair{Query: new(chunk.Key)}); holding != nil {
 			p.freeBytes[target.ID] = int64(holding.GetFreeBytes(wire.PriorityOptional))
 		}
 	}

@@ -64,7 +64,7 @@ func (s *Service) runRewriterSurveys(ctx context.Context) {
 // findRewriters returns the damaged holders of key. Any node can claim to be one, so it returns none
 // unless the chunk is due for a repair, which would send its bytes to another node too.
 func (s *Service) findRewriters(ctx context.Context, key chunk.Key) (holders []identity.PublicKey) {
-	v, err := s.surveyChunk(ctx, key, claimDepth)
+	v, err := s.surveyor.surveyChunk(ctx, key, claimDepth)
 	if err != nil {
 		return nil
 	}

@@ -74,13 +74,11 @@ type Stats struct {
 // Service is safe for concurrent use.
 type Service struct {
 	Dependencies
-	config  Config
-	random  *lockedRandom
-	router  *lookup.Router
-	locator holderLocator
-	proofs  *semaphore.Weighted
-	// absences has the time at which a check confirmed that a holder does not answer.
-	absences *lru.Cache[identity.NodeID, time.Time]
+	config   Config
+	random   *lockedRandom
+	router   *lookup.Router
+	locator  holderLocator
+	surveyor *surveyor
 
 	presence   *presenceTracker
 	coholders  *coholderIndex
@@ -91,19 +89,15 @@ type Service struct {
 	massLosses *massLossDetector
 	queue      *queue
 	intake     taskIntake
+	local      *localHolder
+	verifier   *replicaVerifier
 	budget     *budget
 	refusals   *lru.Cache[chunk.Key, refusal]
 	deferrals  *lru.Cache[chunk.Key, time.Time]
-	verifyGate *rpc.Gate
-	verifyTurn *semaphore.Weighted
 	failureLog rate.Sometimes
 	drain      drainState
 	scrubber   *scrubber
-	// verifyStartTime is nil unless the request that has verifyTurn is reading.
-	verifyStartTime atomic.Pointer[time.Time]
-	// copying has the keys of the chunks that workers are sending.
-	copying sync.Map
-	marks   *markWriter
+	marks      *markWriter
 	// hasCoholders means that coholders has been loaded, which needs the store's complete index.
 	hasCoholders atomic.Bool
 
@@ -119,9 +113,11 @@ func New(config Config, dependencies Dependencies) *Service {
 	s := &Service{
 		Dependencies: dependencies, config: config.WithDefaults(), random: &lockedRandom{source: dependencies.Random},
 		locator: holderLocator{endpoint: dependencies.Endpoint, finder: dependencies.Finder},
-		router:  lookup.NewRouter(dependencies.Finder), proofs: semaphore.NewWeighted(maxConcurrentProofs),
+		router:  lookup.NewRouter(dependencies.Finder),
 	}
-	s.absences, _ = lru.New[identity.NodeID, time.Time](maxAbsenceCount) // Only a size below 1 is an error.
+	s.surveyor = newSurveyor(s.router, s.locator, &replicaProver{
+		endpoint: s.Endpoint, random: s.random, slots: semaphore.NewWeighted(maxConcurrentProofs), confirmTakedown: s.ConfirmTakedown,
+	})
 	if !disk.IsAvailable || s.Store == nil {
 		return s
 	}
@@ -142,8 +138,11 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.deferrals, _ = lru.New[chunk.Key, time.Time](maxDelayedChunks)
 	s.rewriters, _ = lru.New[chunk.Key, rewriterList](maxDelayedChunks)
 	s.rewriterSurveys = make(chan chunk.Key, maxPendingRewriterSurveys)
-	s.verifyGate = rpc.NewGate(maxVerifications, maxCallerVerifications)
-	s.verifyTurn = semaphore.NewWeighted(1)
+	s.local = &localHolder{
+		store: s.Store, coholders: s.coholders, presence: s.presence, queue: s.queue,
+		getDenylistedBlocks: s.GetDenylistedBlocks, getUnpromisedBlocks: s.GetUnpromisedBlocks,
+	}
+	s.verifier = newReplicaVerifier(s.local)
 	s.marks = newMarkWriter(s.markStoredChunk)
 	s.failureLog.Interval = time.Minute
 	s.drain.slot = semaphore.NewWeighted(1)
@@ -152,6 +151,8 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.scrubber.cursor.Store(new(store.Location))
 	s.loadTimers()
 	s.createWatcher()
+	s.surveyor.local = s.local
+	s.surveyor.isKnownAbsent = s.prober.isKnownAbsent
 	if s.Store.GetIndexError() == nil {
 		s.loadCoholders()
 	}

@@ -74,7 +74,7 @@ func (s *Service) sampleSpace(ctx context.Context, target identity.NodeID, neigh
 	holdings := make([]*wire.Holding, len(contacts))
 	var group sync.WaitGroup
 	for index, contact := range contacts {
-		group.Go(func() { holdings[index], _ = s.queryHolder(ctx, contact, &wire.Repair{Query: new(chunk.Key)}) }) // nil means unknown.
+		group.Go(func() { holdings[index], _ = s.surveyor.queryHolder(ctx, contact, &wire.Repair{Query: new(chunk.Key)}) }) // nil means unknown.
 	}
 	group.Wait()
 	for index, contact := range contacts {

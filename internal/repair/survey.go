@@ -1,14 +1,20 @@
 package repair
 
 import (
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"context"
 	"math/big"
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -87,10 +93,31 @@ func (v *survey) addNamed(keys ...identity.PublicKey) {
 	}
 }
 
+// surveyor finds the holders of a chunk and examines them.
+type surveyor struct {
+	endpoint *rpc.Endpoint
+	router   *lookup.Router
+	locator  holderLocator
+	prover   *replicaProver
+	// absences has the time at which a check confirmed that a holder does not answer.
+	absences *lru.Cache[identity.NodeID, time.Time]
+
+	// These are nil in a client, whose surveys all have fullDepth.
+	local *localHolder
+	// isKnownAbsent reports whether holder has failed its probes, and the routing table does not contradict that.
+	isKnownAbsent func(holder wire.Contact) bool
+}
+
+func newSurveyor(router *lookup.Router, locator holderLocator, prover *replicaProver) *surveyor {
+	s := &surveyor{endpoint: locator.endpoint, router: router, locator: locator, prover: prover}
+	s.absences, _ = lru.New[identity.NodeID, time.Time](maxAbsenceCount) // Only a size below 1 is an error.
+	return s
+}
+
 // runSurvey adds this node and its co-holders to v, if it has the chunk, and asks every holder.
-func (s *Service) runSurvey(ctx context.Context, v *survey, depth surveyDepth) {
-	if hasReplica(s.Store, v.key) {
-		coholders, _ := s.coholders.appendCoholders([]identity.PublicKey{s.Endpoint.Self.KeyPair.Public()}, v.key)
+func (s *surveyor) runSurvey(ctx context.Context, v *survey, depth surveyDepth) {
+	if s.local != nil && hasReplica(s.local.store, v.key) {
+		coholders, _ := s.local.coholders.appendCoholders([]identity.PublicKey{s.endpoint.Self.KeyPair.Public()}, v.key)
 		v.addNamed(coholders...)
 	}
 	results := make(chan surveyedHolder)

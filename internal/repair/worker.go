@@ -79,7 +79,7 @@ func (s *Service) runStage(ctx context.Context, key chunk.Key, next repairTask) 
 		return err
 	}
 	claims := &survey{key: key, closest: s.assessor.listKnownClosest(key)}
-	s.runSurvey(ctx, claims, claimDepth)
+	s.surveyor.runSurvey(ctx, claims, claimDepth)
 	s.coholders.setCoholders(key, s.assessor.listCoholders(claims, nil))
 
 	goal := placement.Goal{Count: int(next.targetCount), CountsUnknown: true, Spreads: next.targetCount >= placement.ReplicaCount}
@@ -108,7 +108,7 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 	if goal.CountsUnknown {
 		depth = proofDepth
 	}
-	v, err := s.surveyChunk(ctx, key, depth)
+	v, err := s.surveyor.surveyChunk(ctx, key, depth)
 	if err != nil {
 		return 0, err
 	}
@@ -119,7 +119,7 @@ func (s *Service) copyChunk(ctx context.Context, key chunk.Key, goal placement.G
 		if err != nil || createdBytes == 0 || !slices.ContainsFunc(v.holders, func(holder surveyedHolder) bool { return holder.isWithheld }) {
 			return createdBytes, err
 		}
-		if v, err = s.surveyChunk(ctx, key, depth); err != nil {
+		if v, err = s.surveyor.surveyChunk(ctx, key, depth); err != nil {
 			return createdBytes, err
 		}
 	}
@@ -147,8 +147,8 @@ func (s *Service) sendCopies(ctx context.Context, v *survey, goal placement.Goal
 	if v.countCopies(goal) == 0 || goal.CountsUnknown && s.defersToCoholder(v) {
 		return 0, nil
 	}
-	s.copying.Store(key, nil)
-	defer s.copying.Delete(key)
+	s.local.copying.Store(key, nil)
+	defer s.local.copying.Delete(key)
 	data, authorization, err := s.Store.Read(key)
 	if err != nil {
 		return 0, err
