@@ -14,7 +14,7 @@ func (s *Service) handleRepair(request *rpc.Request, message *wire.Repair) {
 		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("%d keys exceed the limit of %d", len(message.Keys), wire.MaxRepairKeys)))
 		return
 	}
-	if s.Store.Err() != nil || !s.hasCoholders.Load() {
+	if s.Store.Err() != nil || !s.saver.hasCoholders.Load() {
 		// A node whose disk is missing, hung or not yet read is absent as a holder, however well it answers.
 		request.Reply(wire.NewReject(wire.ReasonUnsupported, store.ErrUnavailable))
 		return

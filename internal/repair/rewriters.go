@@ -1,6 +1,10 @@
 package repair
 
 import (
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"context"
 	"slices"
 	"time"
@@ -31,32 +35,52 @@ type rewriterList struct {
 // AdmitsRewriter reports whether holder may read the withheld blocks of key, to rewrite its replica. If
 // not, it schedules a survey of the chunk, which may admit the next request. It does not block.
 func (s *Service) AdmitsRewriter(key chunk.Key, holder identity.PublicKey) bool {
-	s.rewriterMutex.Lock()
-	defer s.rewriterMutex.Unlock()
-	list, _ := s.rewriters.Get(key)
+	return s.rewriters.admitsHolder(key, holder)
+}
+
+// rewriterAdmission remembers the damaged holders that surveys have found.
+type rewriterAdmission struct {
+	isStored      func(chunk.Key) bool
+	findRewriters func(context.Context, chunk.Key) []identity.PublicKey
+	surveys       chan chunk.Key
+
+	mutex sync.Mutex // Makes each update of lists atomic.
+	lists *lru.Cache[chunk.Key, rewriterList]
+}
+
+func newRewriterAdmission(isStored func(chunk.Key) bool, findRewriters func(context.Context, chunk.Key) []identity.PublicKey) *rewriterAdmission {
+	a := &rewriterAdmission{isStored: isStored, findRewriters: findRewriters, surveys: make(chan chunk.Key, maxPendingRewriterSurveys)}
+	a.lists, _ = lru.New[chunk.Key, rewriterList](maxDelayedChunks) // Only a size below 1 is an error.
+	return a
+}
+
+func (a *rewriterAdmission) admitsHolder(key chunk.Key, holder identity.PublicKey) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	list, _ := a.lists.Get(key)
 	if time.Since(list.surveyedAt) < rewriterTTL && slices.Contains(list.holders, holder) {
 		return true
 	}
-	if !list.isPending && hasReplica(s.Store, key) {
+	if !list.isPending && a.isStored(key) {
 		select {
-		case s.rewriterSurveys <- key:
+		case a.surveys <- key:
 			list.isPending = true
-			s.rewriters.Add(key, list)
+			a.lists.Add(key, list)
 		default:
 		}
 	}
 	return false
 }
 
-func (s *Service) runRewriterSurveys(ctx context.Context) {
+func (a *rewriterAdmission) runSurveys(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = rpc.Sleep(ctx, rewriterSurveyDelay) {
 		select {
 		case <-ctx.Done():
-		case key := <-s.rewriterSurveys:
-			holders := s.findRewriters(ctx, key)
-			s.rewriterMutex.Lock()
-			s.rewriters.Add(key, rewriterList{holders: holders, surveyedAt: time.Now()})
-			s.rewriterMutex.Unlock()
+		case key := <-a.surveys:
+			holders := a.findRewriters(ctx, key)
+			a.mutex.Lock()
+			a.lists.Add(key, rewriterList{holders: holders, surveyedAt: time.Now()})
+			a.mutex.Unlock()
 		}
 	}
 }

@@ -98,14 +98,10 @@ type Service struct {
 	drain      drainState
 	scrubber   *scrubber
 	marks      *markWriter
-	// hasCoholders means that coholders has been loaded, which needs the store's complete index.
-	hasCoholders atomic.Bool
-
-	rewriterMutex   sync.Mutex // Makes each update of rewriters atomic.
-	rewriters       *lru.Cache[chunk.Key, rewriterList]
-	rewriterSurveys chan chunk.Key
 
 	createdReplicas, createdBytes atomic.Int64
+	rewriters                     *rewriterAdmission
+	saver                         *stateSaver
 }
 
 // New loads the state of a storage node and registers its REPAIR handler. Nothing is sent until Run.
@@ -136,8 +132,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.budget = newBudget(func() int64 { return computeRepairRate(s.config.Rate, s.Endpoint) })
 	s.refusals, _ = lru.New[chunk.Key, refusal](maxDelayedChunks) // Only a size below 1 is an error.
 	s.deferrals, _ = lru.New[chunk.Key, time.Time](maxDelayedChunks)
-	s.rewriters, _ = lru.New[chunk.Key, rewriterList](maxDelayedChunks)
-	s.rewriterSurveys = make(chan chunk.Key, maxPendingRewriterSurveys)
+	s.rewriters = newRewriterAdmission(func(key chunk.Key) bool { return hasReplica(s.Store, key) }, s.findRewriters)
 	s.local = &localHolder{
 		store: s.Store, coholders: s.coholders, presence: s.presence, queue: s.queue,
 		getDenylistedBlocks: s.GetDenylistedBlocks, getUnpromisedBlocks: s.GetUnpromisedBlocks,
@@ -149,12 +144,16 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.drain.configuredQuota = s.Store.GetUsage().Quota
 	s.scrubber = &scrubber{store: s.Store, interval: s.config.ScrubInterval, logger: s.Logger, waitForTurn: s.Endpoint.Throttle.Wait}
 	s.scrubber.cursor.Store(new(store.Location))
-	s.loadTimers()
+	s.saver = &stateSaver{
+		config: s.config, fs: s.FS, directory: s.Directory, store: s.Store, logger: s.Logger,
+		presence: s.presence, coholders: s.coholders, massLosses: s.massLosses, scrubCursor: &s.scrubber.cursor, hasDeparted: s.assessor.hasDeparted,
+	}
+	s.saver.loadTimers()
 	s.createWatcher()
 	s.surveyor.local = s.local
 	s.surveyor.isKnownAbsent = s.prober.isKnownAbsent
 	if s.Store.GetIndexError() == nil {
-		s.loadCoholders()
+		s.saver.loadCoholders()
 	}
 	rpc.Handle(s.Endpoint, s.handleRepair)
 	return s
@@ -165,15 +164,15 @@ func (s *Service) Run(ctx context.Context) {
 	if !s.Store.WaitForIndex(ctx) {
 		return
 	}
-	if !s.hasCoholders.Load() {
-		s.loadCoholders()
+	if !s.saver.hasCoholders.Load() {
+		s.saver.loadCoholders()
 	}
 	if !s.Table.WaitUntilLoaded(ctx) {
 		return
 	}
 	var group sync.WaitGroup
 	for _, run := range []func(context.Context){
-		s.unretireChunks, s.runWatcher, s.runMonitor, s.scrubber.runPasses, s.runSaver, s.runRebalancer,
+		s.unretireChunks, s.runWatcher, s.runMonitor, s.scrubber.runPasses, s.saver.runSaver, s.runRebalancer,
 		s.marks.runRetries,
 	} {
 		group.Go(func() { run(ctx) })
@@ -182,7 +181,7 @@ func (s *Service) Run(ctx context.Context) {
 		group.Go(func() { s.runWorker(ctx) })
 	}
 	for range rewriterSurveyCount {
-		group.Go(func() { s.runRewriterSurveys(ctx) })
+		group.Go(func() { s.rewriters.runSurveys(ctx) })
 	}
 	group.Wait()
 	_ = s.marks.writes.Wait() // The writes return no error.

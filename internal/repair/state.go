@@ -10,9 +10,11 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"log/slog"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -48,10 +50,6 @@ const minStateBufferSize, maxStateBufferSize, stateWriteSize = 64, 1 << 20, 32 <
 type stateFile struct {
 	fs   disk.FS
 	path string
-}
-
-func (s *Service) getStateFile(name string) stateFile {
-	return stateFile{s.FS, filepath.Join(s.Directory, name)}
 }
 
 // read passes the payload to decode, unless the file does not exist. What decode has read is intact only if read returns nil.
@@ -100,7 +98,27 @@ func (f stateFile) write(format byte, encode func(payload io.Writer) error) erro
 	return f.fs.SyncDirectory(filepath.Dir(f.path))
 }
 
-func (s *Service) loadTimers() {
+// stateSaver keeps the absence timers, the scrubber's position and the co-holders across restarts.
+type stateSaver struct {
+	config      Config
+	fs          disk.FS
+	directory   string
+	store       *store.Store
+	logger      *slog.Logger
+	presence    *presenceTracker
+	coholders   *coholderIndex
+	massLosses  *massLossDetector
+	scrubCursor *atomic.Pointer[store.Location]
+	hasDeparted func(identity.PublicKey) bool
+	// hasCoholders means that coholders has been loaded, which needs the store's complete index.
+	hasCoholders atomic.Bool
+}
+
+func (s *stateSaver) getStateFile(name string) stateFile {
+	return stateFile{s.fs, filepath.Join(s.directory, name)}
+}
+
+func (s *stateSaver) loadTimers() {
 	var timers savedTimers
 	err := s.getStateFile(timersFileName).read(func(format byte, payload *bufio.Reader) error {
 		if format != timersFormat {
@@ -109,10 +127,10 @@ func (s *Service) loadTimers() {
 		return cbor.NewDecoder(payload).Decode(&timers)
 	})
 	if err != nil {
-		s.Logger.Warn("restarting the timers of repair", "error", err)
+		s.logger.Warn("restarting the timers of repair", "error", err)
 		return
 	}
-	s.scrubber.cursor.Store(&store.Location{Part: timers.ScrubbedPart, Key: timers.ScrubbedKey})
+	s.scrubCursor.Store(&store.Location{Part: timers.ScrubbedPart, Key: timers.ScrubbedKey})
 	for key, seconds := range timers.AbsentSeconds {
 		s.presence.restoreAbsence(key, time.Duration(seconds)*time.Second)
 	}
@@ -121,7 +139,7 @@ func (s *Service) loadTimers() {
 	}
 }
 
-func (s *Service) loadCoholders() {
+func (s *stateSaver) loadCoholders() {
 	defer s.hasCoholders.Store(true)
 	var loaded *coholderIndex
 	err := s.getStateFile(coholdersFileName).read(func(format byte, payload *bufio.Reader) (err error) {
@@ -129,7 +147,7 @@ func (s *Service) loadCoholders() {
 		return err
 	})
 	if err != nil {
-		s.Logger.Warn("relearning the co-holders", "error", err)
+		s.logger.Warn("relearning the co-holders", "error", err)
 	} else if loaded != nil {
 		s.coholders.replaceContents(loaded)
 		s.massLosses.addEarlierHolders(s.coholders.listAll())
@@ -137,28 +155,28 @@ func (s *Service) loadCoholders() {
 }
 
 // runSaver persists the timers every UrgentDelay, the larger index less often, and both at the end.
-func (s *Service) runSaver(ctx context.Context) {
+func (s *stateSaver) runSaver(ctx context.Context) {
 	var savedChangeCount uint64
 	compactedAt := time.Now()
 	for isRunning := true; isRunning; {
 		isRunning = rpc.Sleep(ctx, s.config.UrgentDelay)
-		if s.Store.Err() != nil {
+		if s.store.Err() != nil {
 			continue
 		}
 		err := s.saveTimers()
 		if !isRunning || time.Since(compactedAt) >= s.config.getSlowInterval() {
 			compactedAt = time.Now()
-			s.coholders.compactIndex(s.assessor.hasDeparted)
+			s.coholders.compactIndex(s.hasDeparted)
 			err = errors.Join(err, s.saveCoholders(&savedChangeCount))
 		}
 		if err != nil {
-			s.Logger.Debug("cannot save the state of repair", "error", err) // The store reports a failing disk.
+			s.logger.Debug("cannot save the state of repair", "error", err) // The store reports a failing disk.
 		}
 	}
 }
 
-func (s *Service) saveTimers() error {
-	cursor := s.scrubber.cursor.Load()
+func (s *stateSaver) saveTimers() error {
+	cursor := s.scrubCursor.Load()
 	timers := savedTimers{AbsentSeconds: make(map[identity.PublicKey]uint32), ScrubbedPart: cursor.Part, ScrubbedKey: cursor.Key}
 	for key, absence := range s.presence.listAbsences() {
 		if absence > 0 {
@@ -173,7 +191,7 @@ func (s *Service) saveTimers() error {
 }
 
 // saveCoholders writes the index if it has changed since *savedChangeCount, and updates that.
-func (s *Service) saveCoholders(savedChangeCount *uint64) error {
+func (s *stateSaver) saveCoholders(savedChangeCount *uint64) error {
 	changeCount := s.coholders.getChangeCount()
 	if changeCount == *savedChangeCount {
 		return nil
