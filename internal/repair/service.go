@@ -6,12 +6,9 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
@@ -92,16 +89,13 @@ type Service struct {
 	local      *localHolder
 	verifier   *replicaVerifier
 	budget     *budget
-	refusals   *lru.Cache[chunk.Key, refusal]
-	deferrals  *lru.Cache[chunk.Key, time.Time]
-	failureLog rate.Sometimes
 	drain      drainState
 	scrubber   *scrubber
 	marks      *markWriter
 
-	createdReplicas, createdBytes atomic.Int64
-	rewriters                     *rewriterAdmission
-	saver                         *stateSaver
+	rewriters *rewriterAdmission
+	saver     *stateSaver
+	copier    *copier
 }
 
 // New loads the state of a storage node and registers its REPAIR handler. Nothing is sent until Run.
@@ -130,8 +124,6 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.queue = newQueue()
 	s.intake = taskIntake{queue: s.queue, store: s.Store, getReplicaCount: s.assessor.getReplicaCount, onStaleReceipts: s.Records.ReportStaleReceipts}
 	s.budget = newBudget(func() int64 { return computeRepairRate(s.config.Rate, s.Endpoint) })
-	s.refusals, _ = lru.New[chunk.Key, refusal](maxDelayedChunks) // Only a size below 1 is an error.
-	s.deferrals, _ = lru.New[chunk.Key, time.Time](maxDelayedChunks)
 	s.rewriters = newRewriterAdmission(func(key chunk.Key) bool { return hasReplica(s.Store, key) }, s.findRewriters)
 	s.local = &localHolder{
 		store: s.Store, coholders: s.coholders, presence: s.presence, queue: s.queue,
@@ -139,7 +131,6 @@ func New(config Config, dependencies Dependencies) *Service {
 	}
 	s.verifier = newReplicaVerifier(s.local)
 	s.marks = newMarkWriter(s.markStoredChunk)
-	s.failureLog.Interval = time.Minute
 	s.drain.slot = semaphore.NewWeighted(1)
 	s.drain.configuredQuota = s.Store.GetUsage().Quota
 	s.scrubber = &scrubber{store: s.Store, interval: s.config.ScrubInterval, logger: s.Logger, waitForTurn: s.Endpoint.Throttle.Wait}
@@ -152,6 +143,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.createWatcher()
 	s.surveyor.local = s.local
 	s.surveyor.isKnownAbsent = s.prober.isKnownAbsent
+	s.createCopier()
 	if s.Store.GetIndexError() == nil {
 		s.saver.loadCoholders()
 	}
@@ -178,7 +170,7 @@ func (s *Service) Run(ctx context.Context) {
 		group.Go(func() { run(ctx) })
 	}
 	for range workerCount {
-		group.Go(func() { s.runWorker(ctx) })
+		group.Go(func() { s.copier.runWorker(ctx) })
 	}
 	for range rewriterSurveyCount {
 		group.Go(func() { s.rewriters.runSurveys(ctx) })
@@ -189,7 +181,7 @@ func (s *Service) Run(ctx context.Context) {
 
 // GetStats returns a snapshot of a storage node's counters.
 func (s *Service) GetStats() Stats {
-	stats := Stats{CreatedReplicas: s.createdReplicas.Load(), CreatedBytes: s.createdBytes.Load(), ScrubbedChunks: s.scrubber.readCount.Load()}
+	stats := Stats{CreatedReplicas: s.copier.createdReplicas.Load(), CreatedBytes: s.copier.createdBytes.Load(), ScrubbedChunks: s.scrubber.readCount.Load()}
 	stats.QueuedChunks, stats.QueuedBytes = s.queue.measureBacklog()
 	stats.ExpectedDuration = s.budget.estimateDuration(stats.QueuedBytes + int64(stats.QueuedChunks)*proofSurveyBytes)
 	return stats
