@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"math/big"
 	"sync"
 	"time"
 
@@ -12,6 +14,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
+	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/records"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/upload"
@@ -29,16 +33,16 @@ const (
 )
 
 // handOffChunks returns nil once the store is within targetBytes, and no upload is in progress.
-func (s *Service) handOffChunks(ctx context.Context, targetBytes int64) error {
+func (d *drainer) handOffChunks(ctx context.Context, targetBytes int64) error {
 	for failedPassCount := 0; ; {
-		if err := s.Store.Err(); err != nil {
+		if err := d.store.Err(); err != nil {
 			return err
 		}
-		usage := s.Store.GetUsage()
+		usage := d.store.GetUsage()
 		if usage.ReservedBytes == 0 && (usage.ChunkCount == 0 || usage.UsedBytes <= targetBytes) {
 			return nil
 		}
-		pass := s.runHandoffPass(ctx, targetBytes)
+		pass := d.runHandoffPass(ctx, targetBytes)
 		if !rpc.Sleep(ctx, passInterval) {
 			return context.Cause(ctx)
 		}
@@ -47,7 +51,7 @@ func (s *Service) handOffChunks(ctx context.Context, targetBytes int64) error {
 			failedPassCount = 0
 		}
 		if failedPassCount == maxFailedPasses {
-			return fmt.Errorf("%d chunks remain: %w", s.Store.GetUsage().ChunkCount, pass.lastErr)
+			return fmt.Errorf("%d chunks remain: %w", d.store.GetUsage().ChunkCount, pass.lastErr)
 		}
 	}
 }
@@ -88,17 +92,17 @@ func (p *handoffPass) recordResult(size int, err error) {
 	p.failureCount = 0
 }
 
-func (s *Service) runHandoffPass(ctx context.Context, targetBytes int64) *handoffPass {
+func (d *drainer) runHandoffPass(ctx context.Context, targetBytes int64) *handoffPass {
 	pass, buffers := new(handoffPass), semaphore.NewWeighted(maxHandoffBytes)
 	var group sync.WaitGroup
-	for location := range s.Store.IterateLocations(store.Location{}) {
+	for location := range d.store.IterateLocations(store.Location{}) {
 		key := location.Key
-		size, _ := s.Store.GetSize(key)
+		size, _ := d.store.GetSize(key)
 		weight := int64(max(size, minHandoffBytes))
-		if buffers.Acquire(ctx, weight) != nil || !s.Endpoint.Throttle.Wait(ctx, 0) {
+		if buffers.Acquire(ctx, weight) != nil || !d.throttle.Wait(ctx, 0) {
 			break
 		}
-		if tryAdmit := func() bool { return pass.admitChunk(size, s.Store.GetUsage().UsedBytes-targetBytes) }; !tryAdmit() {
+		if tryAdmit := func() bool { return pass.admitChunk(size, d.store.GetUsage().UsedBytes-targetBytes) }; !tryAdmit() {
 			group.Wait() // If a pending handoff fails, another chunk has to leave.
 			if !tryAdmit() {
 				break
@@ -106,7 +110,7 @@ func (s *Service) runHandoffPass(ctx context.Context, targetBytes int64) *handof
 		}
 		group.Go(func() {
 			defer buffers.Release(weight)
-			pass.recordResult(size, s.handOffChunk(ctx, upload.Job{Key: key, Size: size, Goal: s.assessor.getHandoffGoal(key)}))
+			pass.recordResult(size, d.handoffs.handOffChunk(ctx, upload.Job{Key: key, Size: size, Goal: d.getHandoffGoal(key)}, d.isLeaving.Load()))
 		})
 	}
 	group.Wait()
@@ -120,66 +124,84 @@ func (r *assessor) getHandoffGoal(key chunk.Key) placement.Goal {
 	return placement.Goal{Count: max(min(len(current.reachable), r.getReplicaCount(key)), placement.ReplicaCount)}
 }
 
+// handoffSender replaces one replica of this node with replicas on others.
+type handoffSender struct {
+	store    *store.Store
+	table    *provider.Table
+	records  *records.Service
+	uploader *upload.Uploader
+	watcher  *watcher
+	logger   *slog.Logger
+	// These are the fields of Dependencies.
+	getAllDenylistedBlocks func(key chunk.Key, size int) *big.Int
+	fetchAuthorization     func(ctx context.Context, key chunk.Key, size int) (identity.Authorization, error)
+	isAbandoned            func(context.Context, chunk.Key, identity.Authorization) bool
+	markSaved              func(context.Context, chunk.Key, identity.Authorization) error
+	// These are the methods of Service.
+	replaceDamagedReplica func(context.Context, chunk.Key) error
+	reportLost            func(chunk.Key)
+}
+
 // handOffChunk deletes the chunk of job only after at least 5 other nodes have signed for it afresh, and readers can
 // find each of them. Retiring it first keeps two draining holders from each counting on the other.
-func (s *Service) handOffChunk(ctx context.Context, job upload.Job) error {
+func (h *handoffSender) handOffChunk(ctx context.Context, job upload.Job, maySetAside bool) error {
 	key := job.Key
-	if err := s.Store.Retire(key); err != nil {
+	if err := h.store.Retire(key); err != nil {
 		return ignoreAbsence(err)
 	}
-	signers, err := s.replaceOwnReplica(ctx, job)
-	if err != nil && s.drain.isLeaving.Load() && s.setAsideIfAbandoned(ctx, key) {
+	signers, err := h.replaceOwnReplica(ctx, job)
+	if err != nil && maySetAside && h.setAsideIfAbandoned(ctx, key) {
 		return nil
 	}
 	if err != nil {
-		return errors.Join(ignoreAbsence(err), ignoreAbsence(s.Store.Unretire(key)))
+		return errors.Join(ignoreAbsence(err), ignoreAbsence(h.store.Unretire(key)))
 	}
-	if err := s.Store.Delete(key); err != nil {
+	if err := h.store.Delete(key); err != nil {
 		return err
 	}
-	s.Records.ReportRemoved(key)
-	s.watcher.notifyHolders(ctx, key, signers, s.watcher.removeChunk(key))
+	h.records.ReportRemoved(key)
+	h.watcher.notifyHolders(ctx, key, signers, h.watcher.removeChunk(key))
 	return nil
 }
 
 // setAsideIfAbandoned lets a drain finish without a retired chunk that was never saved, and that no node
 // accepts. The voters and the provider tables have to agree on that, and the file is kept, because both can be wrong.
-func (s *Service) setAsideIfAbandoned(ctx context.Context, key chunk.Key) (isSetAside bool) {
-	authorization, _ := s.Store.ReadAuthorization(key) // Without one, the chunk is not known to be abandoned.
-	if !s.IsAbandoned(ctx, key, authorization) || !s.Records.IsUnannounced(ctx, key) || s.Store.SetAside(key) != nil {
+func (h *handoffSender) setAsideIfAbandoned(ctx context.Context, key chunk.Key) (isSetAside bool) {
+	authorization, _ := h.store.ReadAuthorization(key) // Without one, the chunk is not known to be abandoned.
+	if !h.isAbandoned(ctx, key, authorization) || !h.records.IsUnannounced(ctx, key) || h.store.SetAside(key) != nil {
 		return false
 	}
-	s.Logger.Warn("not handing off a chunk whose upload never finished and whose publisher is revoked; its file is kept", "key", key)
-	s.ReportLost(key)
+	h.logger.Warn("not handing off a chunk whose upload never finished and whose publisher is revoked; its file is kept", "key", key)
+	h.reportLost(key)
 	return true
 }
 
 // replaceOwnReplica returns at least 5 other signers of a stored chunk, each of which serves every block that this node serves.
-func (s *Service) replaceOwnReplica(ctx context.Context, job upload.Job) (signers []identity.PublicKey, err error) {
+func (h *handoffSender) replaceOwnReplica(ctx context.Context, job upload.Job) (signers []identity.PublicKey, err error) {
 	key, size := job.Key, job.Size
 	job.IsRepair = true
-	job.ReplicaCount = s.Store.GetReplicaCount(key)
-	job.Serving = requireBlocksExcept(s.GetAllDenylistedBlocks(key, size), size)
-	job.Data, job.Authorization, err = s.Store.Read(key)
+	job.ReplicaCount = h.store.GetReplicaCount(key)
+	job.Serving = requireBlocksExcept(h.getAllDenylistedBlocks(key, size), size)
+	job.Data, job.Authorization, err = h.store.Read(key)
 	if errors.Is(err, store.ErrCorrupt) {
 		// A damaged replica may have the last copy of some blocks, so the others must replace it.
 		job.Data = nil
-		err = s.ReplaceDamagedReplica(ctx, key)
+		err = h.replaceDamagedReplica(ctx, key)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if len(job.Authorization) == 0 && s.Store.IsDamaged(key) {
-		job.Authorization, _ = s.FetchAuthorization(ctx, key, size) // Without it, holders may refuse.
+	if len(job.Authorization) == 0 && h.store.IsDamaged(key) {
+		job.Authorization, _ = h.fetchAuthorization(ctx, key, size) // Without it, holders may refuse.
 	}
-	coholders, _ := s.coholders.appendCoholders(nil, key)
+	coholders, _ := h.watcher.index.appendCoholders(nil, key)
 	for _, coholder := range coholders {
 		job.Holders = append(job.Holders, placement.Holder{Contact: newContact(coholder)})
 	}
-	knownSignerCount := max(len(coholders)+1, len(s.Table.Find(key).Holders))
-	result, err := s.Uploader.Save(ctx, job)
+	knownSignerCount := max(len(coholders)+1, len(h.table.Find(key).Holders))
+	result, err := h.uploader.Save(ctx, job)
 	if err == nil && knownSignerCount < placement.ReplicaCount {
-		_ = s.MarkSaved(ctx, key, job.Authorization) // An outage of the voters must not stop a handoff.
+		_ = h.markSaved(ctx, key, job.Authorization) // An outage of the voters must not stop a handoff.
 	}
 	for _, receipt := range result.Receipts {
 		signers = append(signers, receipt.Signer)

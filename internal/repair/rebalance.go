@@ -276,9 +276,5 @@ func (s *Service) moveReplica(ctx context.Context, job upload.Job) error {
 	if err := s.budget.acquireBytes(ctx, proofSurveyBytes+int64(job.Size)); err != nil {
 		return err
 	}
-	if err := s.drain.slot.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.drain.slot.Release(1)
-	return s.handOffChunk(ctx, job)
+	return s.drain.handOffBetweenDrains(ctx, job)
 }

@@ -89,7 +89,7 @@ type Service struct {
 	local      *localHolder
 	verifier   *replicaVerifier
 	budget     *budget
-	drain      drainState
+	drain      *drainer
 	scrubber   *scrubber
 	marks      *markWriter
 
@@ -131,8 +131,6 @@ func New(config Config, dependencies Dependencies) *Service {
 	}
 	s.verifier = newReplicaVerifier(s.local)
 	s.marks = newMarkWriter(s.markStoredChunk)
-	s.drain.slot = semaphore.NewWeighted(1)
-	s.drain.configuredQuota = s.Store.GetUsage().Quota
 	s.scrubber = &scrubber{store: s.Store, interval: s.config.ScrubInterval, logger: s.Logger, waitForTurn: s.Endpoint.Throttle.Wait}
 	s.scrubber.cursor.Store(new(store.Location))
 	s.saver = &stateSaver{
@@ -144,6 +142,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.surveyor.local = s.local
 	s.surveyor.isKnownAbsent = s.prober.isKnownAbsent
 	s.createCopier()
+	s.createDrainer()
 	if s.Store.GetIndexError() == nil {
 		s.saver.loadCoholders()
 	}
@@ -164,7 +163,7 @@ func (s *Service) Run(ctx context.Context) {
 	}
 	var group sync.WaitGroup
 	for _, run := range []func(context.Context){
-		s.unretireChunks, s.runWatcher, s.runMonitor, s.scrubber.runPasses, s.saver.runSaver, s.runRebalancer,
+		s.drain.unretireChunks, s.runWatcher, s.runMonitor, s.scrubber.runPasses, s.saver.runSaver, s.runRebalancer,
 		s.marks.runRetries,
 	} {
 		group.Go(func() { run(ctx) })
