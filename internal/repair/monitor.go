@@ -11,9 +11,11 @@ import (
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -33,7 +35,16 @@ const (
 // monitor finds the chunks that lack replicas, both among this node's provider records and among its
 // own chunks. One goroutine owns it.
 type monitor struct {
-	*Service
+	config   Config
+	endpoint *rpc.Endpoint
+	table    *provider.Table
+	random   *lockedRandom
+	assessor *assessor
+	intake   taskIntake
+	reports  reportSender
+	// trackHolders precedes each scan.
+	trackHolders func() (untracked []identity.PublicKey)
+
 	recorded, stored scanner
 	severities       severityTracker
 	assessment       assessment
@@ -45,7 +56,8 @@ func newMonitor(s *Service) *monitor {
 	schedule := reportSchedule{maxInterval: int(max(s.config.AbsenceTimeout/4/s.config.GetScanInterval(), staggerScans))}
 	records := tableKeys{s.Table}
 	return &monitor{
-		Service:  s,
+		config: s.config, endpoint: s.Endpoint, table: s.Table, random: s.random,
+		assessor: s.assessor, intake: s.intake, reports: s.reports, trackHolders: s.prober.trackHolders,
 		recorded: scanner{iterateKeys: records.iterateKeys, iterateHeldBy: records.iterateHeldBy, sweepLength: s.config.SweepLength, schedule: schedule},
 		stored:   scanner{iterateKeys: newStoreIterator(s.Store), iterateHeldBy: s.coholders.iterateHeldBy, sweepLength: s.config.SweepLength, schedule: schedule},
 	}
@@ -69,40 +81,40 @@ func (t tableKeys) iterateHeldBy(holders holderSet) iter.Seq[uint64] {
 	}
 }
 
-func (s *Service) runMonitor(ctx context.Context) {
-	m, interval := newMonitor(s), s.config.GetScanInterval()
+func (m *monitor) runScans(ctx context.Context) {
+	interval := m.config.GetScanInterval()
 	maxElapsed := 2*interval/ticksPerScan + probeTimeout
 	// After a gap, the states of holders are out of date until each has been probed again.
 	var staleUntil time.Time
-	for tickedAt, tickCount := time.Now(), 0; s.random.sleepWithJitter(ctx, interval/ticksPerScan); {
+	for tickedAt, tickCount := time.Now(), 0; m.random.sleepWithJitter(ctx, interval/ticksPerScan); {
 		// A longer time is a pause of this node, during which nothing was observed. Only the wall clock shows a suspension.
 		elapsed := min(time.Since(tickedAt), maxElapsed)
-		hasGap := time.Since(tickedAt.Round(0)) > s.config.UrgentDelay+maxElapsed
+		hasGap := time.Since(tickedAt.Round(0)) > m.config.UrgentDelay+maxElapsed
 		tickedAt = time.Now()
-		isConnected := isConnected(s.Endpoint)
+		isConnected := isConnected(m.endpoint)
 		if hasGap || !isConnected {
-			s.massLosses.forgetObservations()
-			staleUntil = tickedAt.Add(s.config.UrgentDelay / 2)
+			m.assessor.massLosses.forgetObservations()
+			staleUntil = tickedAt.Add(m.config.UrgentDelay / 2)
 		}
 		if !isConnected {
 			continue
 		}
-		s.presence.advanceClock(elapsed)
-		hasNewLosses := tickedAt.After(staleUntil) && s.massLosses.observeHolders(s.assessor.listHolderReports())
+		m.assessor.presence.advanceClock(elapsed)
+		hasNewLosses := tickedAt.After(staleUntil) && m.assessor.massLosses.observeHolders(m.assessor.listHolderReports())
 		if tickCount++; tickCount < ticksPerScan && !hasNewLosses {
 			continue
 		}
 		tickCount = 0
-		s.prober.trackHolders()
+		m.trackHolders()
 		worsened := m.severities.findWorsened(m.listSeverities())
 		m.scanStoredChunks(worsened)
-		s.sendReports(ctx, m.scanRecords(worsened))
+		m.reports.sendReports(ctx, m.scanRecords(worsened))
 	}
 }
 
 func (m *monitor) listSeverities() map[provider.HolderTag]int {
 	severities := make(map[provider.HolderTag]int)
-	for _, tag := range m.presence.listUnverified() {
+	for _, tag := range m.assessor.presence.listUnverified() {
 		if _, state := m.assessor.findHolderState(tag); m.assessor.policy.getSeverity(state) > 0 {
 			severities[tag] = m.assessor.policy.getSeverity(state)
 		}
@@ -113,10 +125,10 @@ func (m *monitor) listSeverities() map[provider.HolderTag]int {
 // scanStoredChunks is the holder's side. It needs no provider table, and since every holder queues a
 // shortage in the end, those that finish their own share take over that of the slower ones.
 func (m *monitor) scanStoredChunks(worsened holderSet) {
-	livePeerCount := m.Endpoint.Table.CountLive()
+	livePeerCount := m.endpoint.Table.CountLive()
 	// This spares a network of servers a search of the routing table for each chunk.
-	hasHomeNodes := placement.HasHomeNodes(m.assessor.listKnownClosest(chunk.Key(m.Endpoint.Self.ID)))
-	changed, isComplete := m.coholders.takeChangedPositions()
+	hasHomeNodes := placement.HasHomeNodes(m.assessor.listKnownClosest(chunk.Key(m.endpoint.Self.ID)))
+	changed, isComplete := m.assessor.coholders.takeChangedPositions()
 	changed = append(changed, m.unprobed...)
 	slices.Sort(changed)
 	changed = slices.Compact(changed)
@@ -166,7 +178,7 @@ func (m *monitor) computeHolderDelay(key chunk.Key, a *assessment, lacksOnlyOpti
 		return 0
 	}
 	ranked := placement.RankForSize(key, chunk.MaxSize, a.reachable)
-	rank := slices.IndexFunc(ranked, func(holder wire.Contact) bool { return holder.ID == m.Endpoint.Self.ID })
+	rank := slices.IndexFunc(ranked, func(holder wire.Contact) bool { return holder.ID == m.endpoint.Self.ID })
 	if lacksOnlyOptional {
 		return staggerScans * rank // No record keeper reports these.
 	}
@@ -203,11 +215,11 @@ func compareUrgency(a, b report) int { return a.reachableCount - b.reachableCoun
 // scanRecords is the record keeper's side. It notices withdrawals, and serves holders that do not
 // watch each other. It returns the reports that are due, most urgent first.
 func (m *monitor) scanRecords(worsened holderSet) (reports []report) {
-	self, schedule := m.Endpoint.Self.ID, &m.recorded.schedule
-	neighbors := m.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: 4 * routing.NeighborhoodSize})
+	self, schedule := m.endpoint.Self.ID, &m.recorded.schedule
+	neighbors := m.endpoint.Table.FindClosest(routing.Query{Target: self, Count: 4 * routing.NeighborhoodSize})
 	m.recorded.scanKeys(scanChanges{holders: worsened}, func(key chunk.Key) {
 		a := &m.assessment
-		a.tags = m.Table.GetIndex().AppendHolderTags(a.tags[:0], key)
+		a.tags = m.table.GetIndex().AppendHolderTags(a.tags[:0], key)
 		m.assessor.assessHolders(a, a.tags)
 		missingCount := m.assessor.policy.CountMissing(placement.ReplicaCount, a.states)
 		if missingCount == 0 || len(a.reachable) == 0 {
@@ -247,7 +259,15 @@ func computeKeeperDelay(key chunk.Key, self identity.NodeID, neighbors []wire.Co
 	return staggerScans + min(rank, routing.NeighborhoodSize)
 }
 
-func (s *Service) sendReports(ctx context.Context, reports []report) {
+// reportSender asks holders to repair chunks.
+type reportSender struct {
+	endpoint *rpc.Endpoint
+	router   *lookup.Router
+	// enqueueRequest takes the requests whose source is this node.
+	enqueueRequest func(*wire.Repair)
+}
+
+func (r reportSender) sendReports(ctx context.Context, reports []report) {
 	var firstReports []report
 	keys := make(map[shortage][]chunk.Key)
 	for _, due := range reports {
@@ -263,13 +283,13 @@ func (s *Service) sendReports(ctx context.Context, reports []report) {
 	for _, first := range firstReports {
 		for batch := range slices.Chunk(keys[first.shortage], wire.MaxRepairKeys) {
 			request := &wire.Repair{Keys: batch, ReachableCount: uint8(first.reachableCount), TargetCount: uint8(first.targetCount)}
-			if first.contact.ID == s.Endpoint.Self.ID {
-				s.intake.enqueueRequest(request)
+			if first.contact.ID == r.endpoint.Self.ID {
+				r.enqueueRequest(request)
 				continue
 			}
 			group.Go(func() error {
-				s.router.TryRoutes(ctx, first.contact, false, func(route wire.Contact) bool {
-					return s.Endpoint.Call(ctx, route, request, &wire.Accept{}) == nil
+				r.router.TryRoutes(ctx, first.contact, false, func(route wire.Contact) bool {
+					return r.endpoint.Call(ctx, route, request, &wire.Accept{}) == nil
 				})
 				return nil
 			})

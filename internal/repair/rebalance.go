@@ -11,9 +11,11 @@ import (
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/upload"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -35,23 +37,36 @@ const (
 	minPrimaryCount = 2
 )
 
+// replicaMover makes the optional handoffs of rebalancing and tiering.
+type replicaMover struct {
+	config      Config
+	endpoint    *rpc.Endpoint
+	finder      *lookup.Finder
+	store       *store.Store
+	random      *lockedRandom
+	assessor    *assessor
+	budget      *budget
+	drain       *drainer
+	queryHolder func(ctx context.Context, route wire.Contact, query *wire.Repair) (*wire.Holding, error)
+}
+
 // runRebalancer makes a pass over the chunks hourly, and when a neighbor of a full node joins.
-func (s *Service) runRebalancer(ctx context.Context) {
-	dueAt := time.Now().Add(s.config.getSlowInterval())
+func (m *replicaMover) runRebalancer(ctx context.Context) {
+	dueAt := time.Now().Add(m.config.getSlowInterval())
 	knownNeighbors, _ := lru.New[identity.NodeID, struct{}](maxKnownNeighbors) // Only a size below 1 is an error.
 	var cursor store.Location
-	for s.random.sleepWithJitter(ctx, joinPollInterval) {
-		if !s.mayMoveReplicas() {
+	for m.random.sleepWithJitter(ctx, joinPollInterval) {
+		if !m.mayMoveReplicas() {
 			continue
 		}
-		usage := s.Store.GetUsage()
-		pass := &rebalancePass{Service: s, cursor: &cursor, self: getOwnContact(s.Endpoint.Self), freeBytes: make(map[identity.NodeID]int64), full: make(map[identity.NodeID]bool)}
-		pass.uploadLimit = s.Store.GetUploadLimit()
+		usage := m.store.GetUsage()
+		pass := &rebalancePass{replicaMover: m, cursor: &cursor, self: getOwnContact(m.endpoint.Self), freeBytes: make(map[identity.NodeID]int64), full: make(map[identity.NodeID]bool)}
+		pass.uploadLimit = m.store.GetUploadLimit()
 		pass.isHalfFull = 2*usage.UsedBytes > pass.uploadLimit
-		pass.isFull = float64(usage.UsedBytes+chunk.MaxSize) > fullRatio*float64(pass.uploadLimit) || errors.Is(s.Store.GetWriteError(), store.ErrDiskFull)
+		pass.isFull = float64(usage.UsedBytes+chunk.MaxSize) > fullRatio*float64(pass.uploadLimit) || errors.Is(m.store.GetWriteError(), store.ErrDiskFull)
 		if pass.isFull {
 			pass.targetBytes = int64(relievedRatio * float64(min(usage.UsedBytes+chunk.MaxSize, usage.Quota)))
-			for _, neighbor := range s.listNeighbors(ctx) {
+			for _, neighbor := range m.listNeighbors(ctx) {
 				if !knownNeighbors.Contains(neighbor.ID) {
 					dueAt = time.Time{}
 				}
@@ -62,31 +77,31 @@ func (s *Service) runRebalancer(ctx context.Context) {
 		case time.Now().Before(dueAt):
 		case !pass.moveReplicas(ctx) && pass.isFull:
 			// Its co-holders will be known after a scan.
-			dueAt = time.Now().Add(s.config.GetScanInterval())
+			dueAt = time.Now().Add(m.config.GetScanInterval())
 		default:
-			dueAt = time.Now().Add(s.config.getSlowInterval())
+			dueAt = time.Now().Add(m.config.getSlowInterval())
 		}
 	}
 }
 
 // mayMoveReplicas is false during a drain, and while the node leaves the rest of its traffic budget to readers.
-func (s *Service) mayMoveReplicas() bool {
-	return s.Store.GetUsage().Quota >= s.drain.configuredQuota && !s.Store.IsPaused()
+func (m *replicaMover) mayMoveReplicas() bool {
+	return m.store.GetUsage().Quota >= m.drain.configuredQuota && !m.store.IsPaused()
 }
 
 // listNeighbors returns the closest nodes, and the NAT nodes that one of them relays for. No routing table
 // has those.
-func (s *Service) listNeighbors(ctx context.Context) []wire.Contact {
-	self := s.Endpoint.Self.ID
-	neighbors := s.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: 2 * routing.NeighborhoodSize, IncludeUnresponsive: true})
+func (m *replicaMover) listNeighbors(ctx context.Context) []wire.Contact {
+	self := m.endpoint.Self.ID
+	neighbors := m.endpoint.Table.FindClosest(routing.Query{Target: self, Count: 2 * routing.NeighborhoodSize, IncludeUnresponsive: true})
 	if len(neighbors) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	var peers wire.Peers
-	relay := neighbors[s.random.drawIndex(min(len(neighbors), nat.RelayCount))]
-	_ = s.Endpoint.Call(ctx, relay, &wire.FindNode{Target: self}, &peers) // The next poll asks another.
+	relay := neighbors[m.random.drawIndex(min(len(neighbors), nat.RelayCount))]
+	_ = m.endpoint.Call(ctx, relay, &wire.FindNode{Target: self}, &peers) // The next poll asks another.
 	return append(neighbors, slices.DeleteFunc(peers.Contacts, func(contact wire.Contact) bool { return !contact.Attached })...)
 }
 
@@ -97,7 +112,7 @@ func containsNode(contacts []wire.Contact, id identity.NodeID) bool {
 // rebalancePass moves replicas only from a node that today's placement would not choose to one that
 // it would. Readers therefore guess better after each move, and no replica moves back.
 type rebalancePass struct {
-	*Service
+	*replicaMover
 	// cursor is where a pass that has reached maxUnmovedCount has stopped.
 	cursor             *store.Location
 	self               wire.Contact
@@ -115,7 +130,7 @@ type rebalancePass struct {
 // a chunk whose co-holders have not been learned or probed.
 func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 	if p.isFull {
-		neighborhood, _ := p.Finder.FindClosest(ctx, p.self.ID, routing.NeighborhoodSize) // Without one, nothing moves behind NAT.
+		neighborhood, _ := p.finder.FindClosest(ctx, p.self.ID, routing.NeighborhoodSize) // Without one, nothing moves behind NAT.
 		p.attached = neighborhood.Attached
 	}
 	if p.self.Via != nil {
@@ -124,21 +139,21 @@ func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 	isComplete = true
 	start, failureCount, unmovedCount := *p.cursor, 0, 0
 	*p.cursor = store.Location{}
-	for location := range p.Store.IterateLocations(start) {
+	for location := range p.store.IterateLocations(start) {
 		key := location.Key
 		unmovedCount++
 		if unmovedCount > maxUnmovedCount {
 			*p.cursor = location
 			break
 		}
-		if p.Store.GetUsage().UsedBytes <= p.targetBytes || failureCount == maxMoveFailures || p.Store.IsPaused() || ctx.Err() != nil {
+		if p.store.GetUsage().UsedBytes <= p.targetBytes || failureCount == maxMoveFailures || p.store.IsPaused() || ctx.Err() != nil {
 			break
 		}
 		coholders, isKnown := p.assessor.listPresentCoholders(key)
 		isComplete = isComplete && isKnown
-		size, _ := p.Store.GetSize(key)
+		size, _ := p.store.GetSize(key)
 		job := p.assessor.newMoveJob(key, size, coholders, placement.LowDemand) // A fast node would evict the replica again.
-		if p.Store.GetUsage().UsedBytes > p.uploadLimit {
+		if p.store.GetUsage().UsedBytes > p.uploadLimit {
 			job.Goal.Count = placement.ReplicaCount // Optional replicas give way until the repair reserve is free again.
 		}
 		if !isKnown || !p.shouldMove(ctx, job, coholders) {
@@ -224,7 +239,7 @@ func (p *rebalancePass) isSlowestOfSlowHolders(plan placement.Plan, coholders []
 			continue
 		}
 		// The route of a probe may lack the node's rate and weight.
-		known, isKnown := p.Endpoint.Table.Find(coholder.ID)
+		known, isKnown := p.endpoint.Table.Find(coholder.ID)
 		if plan.IsPrimary(known.Contact) || !isKnown {
 			primaryCount++
 		} else if cmp.Or(cmp.Compare(known.UplinkRate, p.self.UplinkRate), slices.Compare(known.ID[:], p.self.ID[:])) < 0 {
@@ -239,9 +254,9 @@ func (p *rebalancePass) buildInput(job upload.Job, coholders []wire.Contact) pla
 	target := identity.NodeID(job.Key)
 	compareDistances := func(a, b wire.Contact) int { return routing.CompareDistance(target, a.ID, b.ID) }
 	input := placement.Input{Key: job.Key, Size: job.Size, Goal: job.Goal}
-	input.Reachable = p.Endpoint.Table.FindClosest(routing.Query{Target: target, Count: placement.SearchWidth})
-	input.Distant = p.Finder.Map.ListDistant(job.Key, input.Reachable)
-	input.Scale = p.Finder.Map.GetScale()
+	input.Reachable = p.endpoint.Table.FindClosest(routing.Query{Target: target, Count: placement.SearchWidth})
+	input.Distant = p.finder.Map.ListDistant(job.Key, input.Reachable)
+	input.Scale = p.finder.Map.GetScale()
 	if p.self.Via == nil {
 		index, _ := slices.BinarySearchFunc(input.Reachable, p.self, compareDistances)
 		input.Reachable = slices.Insert(input.Reachable, index, p.self)
@@ -260,7 +275,7 @@ func (p *rebalancePass) reserveRoom(ctx context.Context, target wire.Contact, si
 	if _, isAsked := p.freeBytes[target.ID]; !isAsked {
 		ctx, cancel := context.WithTimeout(ctx, listTimeout)
 		defer cancel()
-		if holding, _ := p.surveyor.queryHolder(ctx, target, &wire.Repair{Query: new(chunk.Key)}); holding != nil {
+		if holding, _ := p.queryHolder(ctx, target, &wire.Repair{Query: new(chunk.Key)}); holding != nil {
 			p.freeBytes[target.ID] = int64(holding.GetFreeBytes(wire.PriorityOptional))
 		}
 	}
@@ -269,12 +284,12 @@ func (p *rebalancePass) reserveRoom(ctx context.Context, target wire.Contact, si
 	return !p.full[target.ID]
 }
 
-func (s *Service) moveReplica(ctx context.Context, job upload.Job) error {
-	if !s.Endpoint.Throttle.Wait(ctx, 0) {
+func (m *replicaMover) moveReplica(ctx context.Context, job upload.Job) error {
+	if !m.endpoint.Throttle.Wait(ctx, 0) {
 		return context.Cause(ctx)
 	}
-	if err := s.budget.acquireBytes(ctx, proofSurveyBytes+int64(job.Size)); err != nil {
+	if err := m.budget.acquireBytes(ctx, proofSurveyBytes+int64(job.Size)); err != nil {
 		return err
 	}
-	return s.drain.handOffBetweenDrains(ctx, job)
+	return m.drain.handOffBetweenDrains(ctx, job)
 }

@@ -96,6 +96,8 @@ type Service struct {
 	rewriters *rewriterAdmission
 	saver     *stateSaver
 	copier    *copier
+	mover     *replicaMover
+	reports   reportSender
 }
 
 // New loads the state of a storage node and registers its REPAIR handler. Nothing is sent until Run.
@@ -123,6 +125,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	}
 	s.queue = newQueue()
 	s.intake = taskIntake{queue: s.queue, store: s.Store, getReplicaCount: s.assessor.getReplicaCount, onStaleReceipts: s.Records.ReportStaleReceipts}
+	s.reports = reportSender{endpoint: s.Endpoint, router: s.router, enqueueRequest: s.intake.enqueueRequest}
 	s.budget = newBudget(func() int64 { return computeRepairRate(s.config.Rate, s.Endpoint) })
 	s.rewriters = newRewriterAdmission(func(key chunk.Key) bool { return hasReplica(s.Store, key) }, s.findRewriters)
 	s.local = &localHolder{
@@ -143,6 +146,10 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.surveyor.isKnownAbsent = s.prober.isKnownAbsent
 	s.createCopier()
 	s.createDrainer()
+	s.mover = &replicaMover{
+		config: s.config, endpoint: s.Endpoint, finder: s.Finder, store: s.Store, random: s.random,
+		assessor: s.assessor, budget: s.budget, drain: s.drain, queryHolder: s.surveyor.queryHolder,
+	}
 	if s.Store.GetIndexError() == nil {
 		s.saver.loadCoholders()
 	}
@@ -163,7 +170,7 @@ func (s *Service) Run(ctx context.Context) {
 	}
 	var group sync.WaitGroup
 	for _, run := range []func(context.Context){
-		s.drain.unretireChunks, s.runWatcher, s.runMonitor, s.scrubber.runPasses, s.saver.runSaver, s.runRebalancer,
+		s.drain.unretireChunks, s.runWatcher, newMonitor(s).runScans, s.scrubber.runPasses, s.saver.runSaver, s.mover.runRebalancer,
 		s.marks.runRetries,
 	} {
 		group.Go(func() { run(ctx) })

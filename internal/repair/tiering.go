@@ -25,7 +25,7 @@ const (
 // tiering makes the space of fast nodes follow demand. A fast node keeps room for new chunks by passing its least
 // recently used replicas to slow nodes, and a slow node passes its popular ones to fast nodes. One goroutine owns it.
 type tiering struct {
-	*Service
+	*replicaMover
 	demand *placement.DemandTracker
 	// cursor precedes the next sample.
 	cursor store.Location
@@ -33,13 +33,17 @@ type tiering struct {
 
 // RunTiering moves replicas between fast and slow nodes until ctx ends.
 func (s *Service) RunTiering(ctx context.Context, demand *placement.DemandTracker) {
-	t := &tiering{Service: s, demand: demand}
-	for s.random.sleepWithJitter(ctx, tieringInterval) {
-		popular, self := demand.TakePopular(), getOwnContact(s.Endpoint.Self)
-		if !s.mayMoveReplicas() || self.Via != nil || len(popular) == 0 && t.getFreeRatio() >= placement.EvictionStartRatio {
+	(&tiering{replicaMover: s.mover, demand: demand}).runPasses(ctx)
+}
+
+func (t *tiering) runPasses(ctx context.Context) {
+	for t.random.sleepWithJitter(ctx, tieringInterval) {
+		popular, self := t.demand.TakePopular(), getOwnContact(t.endpoint.Self)
+		hasWork := len(popular) > 0 || t.getFreeRatio() < placement.EvictionStartRatio
+		if !hasWork || !t.mayMoveReplicas() || self.Via != nil {
 			continue
 		}
-		if !placement.IsFastNode(self, s.Endpoint.Table.FindClosest(routing.Query{Target: self.ID, Count: placement.SearchWidth})) {
+		if !placement.IsFastNode(self, t.endpoint.Table.FindClosest(routing.Query{Target: self.ID, Count: placement.SearchWidth})) {
 			t.promoteReplicas(ctx, popular)
 		} else if t.getFreeRatio() < placement.EvictionStartRatio {
 			t.evictReplicas(ctx)
@@ -48,7 +52,7 @@ func (s *Service) RunTiering(ctx context.Context, demand *placement.DemandTracke
 }
 
 func (t *tiering) getFreeRatio() float64 {
-	return 1 - float64(t.Store.GetUsage().UsedBytes)/float64(max(t.Store.GetUploadLimit(), 1))
+	return 1 - float64(t.store.GetUsage().UsedBytes)/float64(max(t.store.GetUploadLimit(), 1))
 }
 
 func (t *tiering) promoteReplicas(ctx context.Context, popular map[chunk.Key]struct{}) {
@@ -93,8 +97,8 @@ func (t *tiering) chooseEviction() (job upload.Job, isFound bool) {
 // appendSample completes sample with the next large chunks on the disk. At its end, it resets the cursor.
 func (t *tiering) appendSample(sample []chunk.Key) []chunk.Key {
 	visitedCount := 0
-	for location := range t.Store.IterateLocations(t.cursor) {
-		if size, _ := t.Store.GetSize(location.Key); size >= placement.MinLargeChunkSize {
+	for location := range t.store.IterateLocations(t.cursor) {
+		if size, _ := t.store.GetSize(location.Key); size >= placement.MinLargeChunkSize {
 			sample = append(sample, location.Key)
 		}
 		visitedCount++
@@ -110,13 +114,13 @@ func (t *tiering) appendSample(sample []chunk.Key) []chunk.Key {
 // describeMove returns the handoff of a replica, and the planner's input for it. While a co-holder is
 // absent the replica is not movable, because its handoff would replace that one too.
 func (t *tiering) describeMove(key chunk.Key, demand placement.Demand) (job upload.Job, input placement.Input, isMovable bool) {
-	size, isStored := t.Store.GetSize(key)
+	size, isStored := t.store.GetSize(key)
 	coholders, isKnown := t.assessor.listPresentCoholders(key)
 	if !isStored || !isKnown || len(coholders) < placement.ReplicaCount-1 {
 		return job, input, false
 	}
 	job = t.assessor.newMoveJob(key, size, coholders, demand)
-	input = t.Finder.Map.BuildInput(key, size)
+	input = t.finder.Map.BuildInput(key, size)
 	input.Goal = job.Goal
 	input.Holders = t.assessor.listHoldersWithoutSelf(coholders)
 	return job, input, true

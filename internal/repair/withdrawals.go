@@ -10,6 +10,8 @@ import (
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -31,12 +33,21 @@ type loss struct {
 // shortageReporter starts the repair of lost replicas. Unlike an absence, a loss is final, so it need not wait
 // for a scan. All who notice one ask the same holder, which therefore copies the chunk once.
 type shortageReporter struct {
-	service *Service
-	losses  *batchQueue[loss]
+	endpoint     *rpc.Endpoint
+	store        *store.Store
+	table        *provider.Table
+	assessor     *assessor
+	intake       taskIntake
+	reports      reportSender
+	scanInterval time.Duration
+	losses       *batchQueue[loss]
 }
 
-func newShortageReporter(service *Service) *shortageReporter {
-	return &shortageReporter{service: service, losses: newBatchQueue[loss](maxPendingLosses)}
+func newShortageReporter(s *Service) *shortageReporter {
+	return &shortageReporter{
+		endpoint: s.Endpoint, store: s.Store, table: s.Table, assessor: s.assessor, intake: s.intake, reports: s.reports,
+		scanInterval: s.config.GetScanInterval(), losses: newBatchQueue[loss](maxPendingLosses),
+	}
 }
 
 // ReportWithdrawal says that the provider table has lost a holder of key. It does not block.
@@ -48,23 +59,22 @@ func (r *shortageReporter) reportLoss(key chunk.Key) { r.losses.addItems(loss{ke
 
 // runReports waits batchDelay, so that one report covers the withdrawals of one audit, and the receipts that replace them.
 func (r *shortageReporter) runReports(ctx context.Context) {
-	r.losses.consumeBatches(ctx, r.service.Endpoint.Throttle, batchDelay, r.sendBatch)
+	r.losses.consumeBatches(ctx, r.endpoint.Throttle, batchDelay, r.sendBatch)
 }
 
 func (r *shortageReporter) sendBatch(ctx context.Context, losses []loss) {
-	s := r.service
-	self := s.Endpoint.Self
-	neighbors := s.Endpoint.Table.FindClosest(routing.Query{Target: self.ID, Count: 4 * routing.NeighborhoodSize})
-	livePeerCount := s.Endpoint.Table.CountLive()
+	self := r.endpoint.Self
+	neighbors := r.endpoint.Table.FindClosest(routing.Query{Target: self.ID, Count: 4 * routing.NeighborhoodSize})
+	livePeerCount := r.endpoint.Table.CountLive()
 	var reports []report
 	var retries []loss
 	for _, lost := range losses {
 		var holders []identity.PublicKey
 		switch {
 		case lost.isWithdrawal && computeKeeperDelay(lost.key, self.ID, neighbors) == 0:
-			holders = s.Table.Find(lost.key).Holders
-		case !lost.isWithdrawal && hasReplica(s.Store, lost.key):
-			holders, _ = s.coholders.appendCoholders([]identity.PublicKey{self.KeyPair.Public()}, lost.key)
+			holders = r.table.Find(lost.key).Holders
+		case !lost.isWithdrawal && hasReplica(r.store, lost.key):
+			holders, _ = r.assessor.coholders.appendCoholders([]identity.PublicKey{self.KeyPair.Public()}, lost.key)
 		}
 		if candidates, missingCount := r.assessHolders(holders); missingCount > 0 && len(candidates) > 0 {
 			reports = append(reports, newReport(lost.key, candidates, missingCount, int(lost.attemptCount)))
@@ -77,38 +87,36 @@ func (r *shortageReporter) sendBatch(ctx context.Context, losses []loss) {
 		}
 	}
 	slices.SortFunc(reports, compareUrgency)
-	s.sendReports(ctx, reports)
-	time.AfterFunc(s.config.GetScanInterval()/3, func() { r.losses.addItems(retries...) })
+	r.reports.sendReports(ctx, reports)
+	time.AfterFunc(r.scanInterval/3, func() { r.losses.addItems(retries...) })
 }
 
 // replaceOptionalReplicas reports whether a stored chunk lacks replicas beyond the fifth. A report cannot ask for
 // those, so the holder that it would go to queues the chunk itself.
 func (r *shortageReporter) replaceOptionalReplicas(lost loss, livePeerCount int) (isShort bool) {
-	s := r.service
 	var current assessment
-	if !s.assessor.assessStoredChunk(&current, lost.key) || len(current.reachable) == 0 || !s.assessor.canAddOptionalReplicas(&current, livePeerCount) {
+	if !r.assessor.assessStoredChunk(&current, lost.key) || len(current.reachable) == 0 || !r.assessor.canAddOptionalReplicas(&current, livePeerCount) {
 		return false
 	}
-	missingCount := s.assessor.policy.CountMissing(s.assessor.getReplicaCount(lost.key), current.states)
+	missingCount := r.assessor.policy.CountMissing(r.assessor.getReplicaCount(lost.key), current.states)
 	if missingCount == 0 {
 		return false
 	}
-	if due := newReport(lost.key, current.reachable, missingCount, int(lost.attemptCount)); due.contact.ID == s.Endpoint.Self.ID {
-		s.intake.enqueueChunk(lost.key, due.reachableCount, due.targetCount)
+	if due := newReport(lost.key, current.reachable, missingCount, int(lost.attemptCount)); due.contact.ID == r.endpoint.Self.ID {
+		r.intake.enqueueChunk(lost.key, due.reachableCount, due.targetCount)
 	}
 	return true
 }
 
-// assessHolders is Service.assessHolders that presumes a holder to be present until its first probe.
+// assessHolders is assessor.assessHolders that presumes a holder to be present until its first probe.
 func (r *shortageReporter) assessHolders(keys []identity.PublicKey) (candidates []wire.Contact, missingCount int) {
-	s := r.service
 	var states []HolderState
 	for _, key := range keys {
-		holder, state := s.assessor.findHolderState(provider.GetHolderTag(key))
+		holder, state := r.assessor.findHolderState(provider.GetHolderTag(key))
 		if holder.State == placement.Unknown {
 			holder.Contact = newContact(key)
 			state.Absence = 0
-			if known, isKnown := s.Endpoint.Table.Find(key.ID()); isKnown {
+			if known, isKnown := r.endpoint.Table.Find(key.ID()); isKnown {
 				holder.Contact = known.Contact
 			}
 		}
@@ -117,5 +125,5 @@ func (r *shortageReporter) assessHolders(keys []identity.PublicKey) (candidates 
 		}
 		states = append(states, state)
 	}
-	return candidates, s.assessor.policy.CountMissing(placement.ReplicaCount, states)
+	return candidates, r.assessor.policy.CountMissing(placement.ReplicaCount, states)
 }
