@@ -84,13 +84,13 @@ func (v *survey) getHealth() Health {
 // RepairChunk makes key healthy without waiting for absent holders, and returns its health afterwards.
 // That is also valid with ErrUnrepairable.
 func (s *Service) RepairChunk(ctx context.Context, key chunk.Key) (Health, error) {
-	return s.restoreHealth(ctx, key, s.surveyor.verifyHolders)
+	return s.restorer.restoreHealth(ctx, key, s.surveyor.verifyHolders)
 }
 
 // ReplaceDamagedReplica is RepairChunk for a holder that cannot copy key itself.
 func (s *Service) ReplaceDamagedReplica(ctx context.Context, key chunk.Key) error {
 	var latest *survey
-	_, err := s.restoreHealth(ctx, key, func(ctx context.Context, key chunk.Key) (_ *survey, err error) {
+	_, err := s.restorer.restoreHealth(ctx, key, func(ctx context.Context, key chunk.Key) (_ *survey, err error) {
 		if latest, err = s.surveyor.surveyChunk(ctx, key, fullDepth); err != nil {
 			return nil, err
 		}
@@ -114,10 +114,18 @@ func (s *Service) requestOptionalReplicas(ctx context.Context, v *survey) {
 	}
 }
 
-func (s *Service) restoreHealth(ctx context.Context, key chunk.Key, surveyHolders surveyFunc) (Health, error) {
+// healthRestorer asks the holders of a chunk to repair it, and waits for the result.
+type healthRestorer struct {
+	endpoint    *rpc.Endpoint
+	queryHolder func(ctx context.Context, route wire.Contact, query *wire.Repair) (*wire.Holding, error)
+	// enqueueRequest takes the requests whose source is this node. It is nil in a client.
+	enqueueRequest func(*wire.Repair)
+}
+
+func (r healthRestorer) restoreHealth(ctx context.Context, key chunk.Key, surveyHolders surveyFunc) (Health, error) {
 	v, err := surveyHolders(ctx, key)
 	wasShort := err == nil && !v.getHealth().IsHealthy()
-	for deadline := time.Now().Add(maxRewriteWait); err == nil && s.expectsRewrite(v) && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(maxRewriteWait); err == nil && r.expectsRewrite(v) && time.Now().Before(deadline); {
 		rpc.Sleep(ctx, repairPollDelay)
 		v, err = surveyHolders(ctx, key)
 	}
@@ -129,7 +137,7 @@ func (s *Service) restoreHealth(ctx context.Context, key chunk.Key, surveyHolder
 		case health.IsHealthy():
 			return health, nil
 		case len(sources) > 0 && attempt < maxSourceCount:
-			v, err = s.requestRepair(ctx, v, sources[attempt%len(sources)], surveyHolders)
+			v, err = r.requestRepair(ctx, v, sources[attempt%len(sources)], surveyHolders)
 		case health.IsConcentrated:
 			return health, fmt.Errorf("%w %s: no node on another host or subnet took a replica", ErrUnrepairable, key)
 		case health.CountHolders(Unverified) > 0:
@@ -143,22 +151,22 @@ func (s *Service) restoreHealth(ctx context.Context, key chunk.Key, surveyHolder
 }
 
 // expectsRewrite reports whether the chunk is short while another node rewrites a replica, which needs no new holder.
-func (s *Service) expectsRewrite(v *survey) bool {
-	isOther := func(holder wire.Contact) bool { return holder.ID != s.Endpoint.Self.ID }
+func (r healthRestorer) expectsRewrite(v *survey) bool {
+	isOther := func(holder wire.Contact) bool { return holder.ID != r.endpoint.Self.ID }
 	return !v.getHealth().IsHealthy() && slices.ContainsFunc(v.listContacts(Damaged), isOther)
 }
 
 // requestRepair asks source for replicas, and surveys the chunk again once it has finished or is overdue.
-func (s *Service) requestRepair(ctx context.Context, before *survey, source wire.Contact, surveyHolders surveyFunc) (*survey, error) {
+func (r healthRestorer) requestRepair(ctx context.Context, before *survey, source wire.Contact, surveyHolders surveyFunc) (*survey, error) {
 	key := before.key
 	request := &wire.Repair{Keys: []chunk.Key{key}, ReachableCount: userLevel, TargetCount: placement.ReplicaCount}
-	if source.ID == s.Endpoint.Self.ID {
-		s.intake.enqueueRequest(request)
-	} else if _, err := callWhileBusy(ctx, s.Endpoint, source, request, &wire.Accept{}, 0); err != nil {
+	if source.ID == r.endpoint.Self.ID {
+		r.enqueueRequest(request)
+	} else if _, err := callWhileBusy(ctx, r.endpoint, source, request, &wire.Accept{}, 0); err != nil {
 		return before, context.Cause(ctx)
 	}
 	for startTime := time.Now(); rpc.Sleep(ctx, repairPollDelay); {
-		holding, err := s.surveyor.queryHolder(ctx, source, &wire.Repair{Query: &key})
+		holding, err := r.queryHolder(ctx, source, &wire.Repair{Query: &key})
 		if err != nil || !holding.IsQueued || time.Since(startTime) >= maxRepairWait {
 			return surveyHolders(ctx, key)
 		}

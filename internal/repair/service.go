@@ -76,6 +76,7 @@ type Service struct {
 	router   *lookup.Router
 	locator  holderLocator
 	surveyor *surveyor
+	restorer healthRestorer
 
 	presence   *presenceTracker
 	coholders  *coholderIndex
@@ -110,6 +111,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	s.surveyor = newSurveyor(s.router, s.locator, &replicaProver{
 		endpoint: s.Endpoint, random: s.random, slots: semaphore.NewWeighted(maxConcurrentProofs), confirmTakedown: s.ConfirmTakedown,
 	})
+	s.restorer = healthRestorer{endpoint: s.Endpoint, queryHolder: s.surveyor.queryHolder}
 	if !disk.IsAvailable || s.Store == nil {
 		return s
 	}
@@ -125,6 +127,7 @@ func New(config Config, dependencies Dependencies) *Service {
 	}
 	s.queue = newQueue()
 	s.intake = taskIntake{queue: s.queue, store: s.Store, getReplicaCount: s.assessor.getReplicaCount, onStaleReceipts: s.Records.ReportStaleReceipts}
+	s.restorer.enqueueRequest = s.intake.enqueueRequest
 	s.reports = reportSender{endpoint: s.Endpoint, router: s.router, enqueueRequest: s.intake.enqueueRequest}
 	s.budget = newBudget(func() int64 { return computeRepairRate(s.config.Rate, s.Endpoint) })
 	s.rewriters = newRewriterAdmission(func(key chunk.Key) bool { return hasReplica(s.Store, key) }, s.findRewriters)
