@@ -68,37 +68,45 @@ type Stats struct {
 	ScrubbedChunks                int64
 }
 
-// Service is safe for concurrent use.
+// Service assembles the mechanisms of maintenance, and is safe for concurrent use.
 type Service struct {
 	Dependencies
-	config   Config
-	random   *lockedRandom
+	config Config
+	random *lockedRandom
+
+	// These examine a chunk on request. A client has no others.
 	router   *lookup.Router
 	locator  holderLocator
 	surveyor *surveyor
 	restorer healthRestorer
 
+	// These observe the holders of this node's chunks and records.
 	presence   *presenceTracker
 	coholders  *coholderIndex
+	massLosses *massLossDetector
+	assessor   *assessor
 	watcher    *watcher
 	prober     *prober
-	assessor   *assessor
-	shortages  *shortageReporter
-	massLosses *massLossDetector
-	queue      *queue
-	intake     taskIntake
-	local      *localHolder
-	verifier   *replicaVerifier
-	budget     *budget
-	drain      *drainer
 	scrubber   *scrubber
-	marks      *markWriter
+	saver      *stateSaver
 
-	rewriters *rewriterAdmission
-	saver     *stateSaver
-	copier    *copier
-	mover     *replicaMover
+	// These turn a shortage into a task.
+	shortages *shortageReporter
 	reports   reportSender
+	intake    taskIntake
+	queue     *queue
+
+	// These answer peers.
+	local     *localHolder
+	verifier  *replicaVerifier
+	rewriters *rewriterAdmission
+
+	// These copy and move replicas.
+	budget *budget
+	copier *copier
+	marks  *markWriter
+	drain  *drainer
+	mover  *replicaMover
 }
 
 // New loads the state of a storage node and registers its REPAIR handler. Nothing is sent until Run.
