@@ -11,11 +11,13 @@ import (
 	"sync"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/backend/archivetest"
 	"github.com/lumen-archive/lumen/internal/chunk"
+	"github.com/lumen-archive/lumen/internal/node"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/quota"
@@ -168,5 +170,43 @@ func TestQuotaCheckDoesNotConsumeTheStreamOfAnUpdate(t *testing.T) {
 		if size := must(client.Put(t.Context(), bytes.NewReader(zeros), options)).Size - base.Size; size != int64(len(zeros)) {
 			t.Fatalf("the update added %d bytes, expected %d", size, len(zeros))
 		}
+	})
+}
+
+func TestKeyAtItsQuotaPublishesThePagesOfAnUpdate(t *testing.T) {
+	archivetest.Run(t, 5, map[string]int{"a": 10, "b": 10}, func(t *testing.T, a *archivetest.Archive) {
+		client, options := a.NewClient(), issueKey(a, "Maria", 100_000)
+		must(client.AddToCatalog(t.Context(), a.CID, "letters", options.Publisher))
+		time.Sleep(2 * time.Second)
+		usedBytes := must(client.SumCatalog(t.Context(), lumen.CatalogFilter{Publisher: "Maria"}))[0].StoredBytes
+		options.Onto = "Maria/letters"
+		must(0, putFile(a, a.MakeData(int(100_000-usedBytes)), options))
+		assertQuotaRefusal(t, putFile(a, a.MakeData(1), options))
+		options.Remove = []string{"a"}
+		if result := must(client.PutPath(t.Context(), "", options)); result.Update.RemovedCount != 1 || result.Edition != 3 {
+			t.Errorf("edition %d has removed %d entries, expected 3 and 1", result.Edition, result.Update.RemovedCount)
+		}
+	})
+}
+
+func TestNetworkThatIsFullOfLargeChunksAcceptsARemoval(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		a := &archivetest.Archive{T: t, Signers: make(map[lumen.ChunkKey][]*nodetest.Member)}
+		a.Cluster = nodetest.NewCluster(t, 5, func(int) nodetest.Options { return nodetest.Options{Config: node.Config{Quota: 8 << 20}} })
+		a.Contents = map[string][]byte{"a": a.MakeData(10), "b": a.MakeData(10)}
+		a.PublishContents()
+		options := lumen.PutOptions{Publisher: a.Publisher}
+		var err error
+		for size := 4 << 20; size >= 256<<10; {
+			if err = putFile(a, a.MakeData(size), options); err != nil {
+				size /= 2
+			}
+		}
+		if refused, isRefused := errors.AsType[*lumen.RefusedError](err); !isRefused || refused.Cause != lumen.CauseFull {
+			t.Fatalf("got %v, expected a refusal by full nodes", err)
+		}
+		options.Onto, options.Remove = "test/site", []string{"a"}
+		must(a.NewClient().PutPath(t.Context(), "", options))
 	})
 }
