@@ -49,7 +49,7 @@ func (a *auditor) completeParity(scope manifest.Link, isComplete bool) {
 	}
 	if len(a.blocked) > 0 {
 		omittedPacks := a.listOmittedMembers(scope, nil, a.lacksPartialGroup)
-		savedBytes, err := replaceBlockedParity(a.ctx, a.resolver, scope.CID, a.blocked, omittedPacks, make(savedGroups), a.Saver, a.Upload)
+		savedBytes, err := replaceBlockedParity(a.ctx, a.resolver, scope.CID, a.blocked, omittedPacks, newSavedGroups(), a.Saver, a.Upload)
 		a.recordAddedParity(scope, savedBytes, err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/files"
@@ -21,19 +22,30 @@ import (
 // ReplaceBlockedParity saves new groups for the chunks of scope whose every group has a shard that
 // blocked withholds. It returns the number of bytes that it saved.
 func ReplaceBlockedParity(ctx context.Context, r *files.Resolver, scope manifest.CID, blocked files.Blocklist, saver ingest.Saver, options ingest.PutOptions) (int64, error) {
-	return replaceBlockedParity(ctx, r, scope, blocked, nil, make(savedGroups), saver, options)
+	return replaceBlockedParity(ctx, r, scope, blocked, nil, newSavedGroups(), saver, options)
 }
 
-// ReplaceSharedParity is ReplaceBlockedParity for each of scopes, in that order. It encodes a group once,
-// however many of them have it, as the editions of an updated tree do.
-func ReplaceSharedParity(ctx context.Context, r *files.Resolver, scopes []manifest.CID, blocked files.Blocklist, saver ingest.Saver, options ingest.PutOptions) (err error) {
-	saved := make(savedGroups)
-	for _, scope := range scopes {
-		if _, scopeErr := replaceBlockedParity(ctx, r, scope, blocked, nil, saved, saver, options); scopeErr != nil {
-			err = errors.Join(err, fmt.Errorf("%s: %w", scope, scopeErr))
+// scopeConcurrency is the number of scopes whose parity lists are searched or saved at once.
+const scopeConcurrency = 16
+
+// ReplaceSharedParity is ReplaceBlockedParity for the first of scopes, and then for the others concurrently. It encodes
+// a group once, however many of them have it, as the editions of an updated tree do.
+func ReplaceSharedParity(ctx context.Context, r *files.Resolver, scopes []manifest.CID, blocked files.Blocklist, saver ingest.Saver, options ingest.PutOptions) error {
+	saved, errs := newSavedGroups(), make([]error, len(scopes))
+	var replacements errgroup.Group
+	replacements.SetLimit(scopeConcurrency)
+	for index, scope := range scopes {
+		replacements.Go(func() error {
+			if _, err := replaceBlockedParity(ctx, r, scope, blocked, nil, saved, saver, options); err != nil {
+				errs[index] = fmt.Errorf("%s: %w", scope, err)
+			}
+			return nil
+		})
+		if index == 0 || index == len(scopes)-1 {
+			_ = replacements.Wait() // The errors are in errs.
 		}
 	}
-	return err
+	return errors.Join(errs...)
 }
 
 // replaceBlockedParity also gives a partial group to each of omittedPacks, which are withheld in part and in no group.
@@ -78,13 +90,23 @@ func saveAbsentCopies(r *files.Resolver, u ingest.ParityUpload, scope manifest.C
 	return u.StartListSaves(slices.DeleteFunc(newest.EncodeKnownCopies(newestKey), func(data []byte) bool { return isAvailable[chunk.Sum(data)] }))
 }
 
-// DependsOnBlockedParity reports whether a chunk that ReplaceBlockedParity has yet to read has no holder that
+// DependsOnBlockedParity reports whether a chunk that ReplaceSharedParity has yet to read has no holder that
 // answers, or whether that is unknown. Reconstructing such a chunk can take the bytes of blocked.
-func DependsOnBlockedParity(ctx context.Context, r *files.Resolver, scope manifest.CID, blocked files.Blocklist) bool {
+func DependsOnBlockedParity(ctx context.Context, r *files.Resolver, scopes []manifest.CID, blocked files.Blocklist) bool {
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(scopeConcurrency)
+	for _, scope := range scopes {
+		checks.Go(func() error { return probeReplacedMembers(ctx, r, scope, blocked) })
+	}
+	return checks.Wait() != nil
+}
+
+// probeReplacedMembers reads a byte of each member of the new groups that scope needs.
+func probeReplacedMembers(ctx context.Context, r *files.Resolver, scope manifest.CID, blocked files.Blocklist) error {
 	const maxConcurrentProbes = 16
 	_, _, replacements, err := planScope(ctx, r, scope, blocked)
 	if err != nil {
-		return true
+		return err
 	}
 	probes, ctx := errgroup.WithContext(ctx)
 	probes.SetLimit(maxConcurrentProbes)
@@ -98,7 +120,7 @@ func DependsOnBlockedParity(ctx context.Context, r *files.Resolver, scope manife
 			})
 		}
 	}
-	return probes.Wait() != nil
+	return probes.Wait()
 }
 
 // planScope returns the groups of scope, those with the fewest withheld shards first, and the new ones that they need.
@@ -202,12 +224,24 @@ func encodeReplacements(
 }
 
 // savedGroups has the groups whose chunks are saved, by a hash of the groupReplacement that they fulfill.
-type savedGroups map[chunk.Key]parity.Group
+// It is safe for concurrent use, and encodes one group at a time, which bounds the memory.
+type savedGroups struct {
+	lock   *semaphore.Weighted
+	groups map[chunk.Key]parity.Group
+}
+
+func newSavedGroups() savedGroups {
+	return savedGroups{lock: semaphore.NewWeighted(1), groups: make(map[chunk.Key]parity.Group)}
+}
 
 // encodeOnce does not keep a group that lacks a member, because the parity of another scope may reconstruct that.
 func (s savedGroups) encodeOnce(r *files.Resolver, u ingest.ParityUpload, scope manifest.CID, replacement groupReplacement) (parity.Group, error) {
 	key := chunk.Sum(fmt.Append(nil, replacement.members, replacement.parityCount, replacement.zeroedRanges))
-	if group, isSaved := s[key]; isSaved {
+	if s.lock.Acquire(u.Context(), 1) != nil {
+		return parity.Group{}, context.Cause(u.Context())
+	}
+	defer s.lock.Release(1)
+	if group, isSaved := s.groups[key]; isSaved {
 		return group, nil
 	}
 	encode := encodeGroup
@@ -216,7 +250,7 @@ func (s savedGroups) encodeOnce(r *files.Resolver, u ingest.ParityUpload, scope 
 	}
 	group, err := encode(r, u, scope, replacement)
 	if err == nil && len(group.Members) == len(replacement.members) {
-		s[key] = group
+		s.groups[key] = group
 	}
 	return group, err
 }
@@ -281,7 +315,7 @@ func ReplaceUploadedParity(ctx context.Context, r *files.Resolver, uploaded *ing
 	u := ingest.NewParityUpload(ctx, saver, options)
 	for index, scope := range uploaded.Scopes {
 		replacements := planGroups(scope.Groups, blocked)
-		newGroups, err := encodeReplacements(r, u, scope.ManifestData, replacements, scope.Groups, make(savedGroups))
+		newGroups, err := encodeReplacements(r, u, scope.ManifestData, replacements, scope.Groups, newSavedGroups())
 		u.RecordError(err)
 		uploaded.Scopes[index].Groups = slices.Concat(newGroups, scope.Groups)
 	}

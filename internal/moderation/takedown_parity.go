@@ -62,11 +62,8 @@ func (c *Client) startParityReplacement(ctx context.Context, plan *TakedownPlan,
 	select {
 	case <-done:
 	case <-time.After(parityLeadTime):
-		for _, scope := range plan.affected.listScopes(plan.CID) {
-			if audit.DependsOnBlockedParity(running, c.Resolver, scope, blocked) {
-				<-done
-				break
-			}
+		if audit.DependsOnBlockedParity(running, c.Resolver, plan.affected.listScopes(plan.CID), blocked) {
+			<-done
 		}
 	}
 	return func() (files.Blocklist, error) {

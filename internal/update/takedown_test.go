@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/backend/archivetest"
@@ -33,6 +34,26 @@ func TestTakedownEncodesAGroupOnceForAllEditions(t *testing.T) {
 		}
 		for _, a.CID = range editions {
 			a.RequireMargin(lumen.CheckOptions{Path: "b"}, 1)
+		}
+	})
+}
+
+// With one edition after the other, the takedown takes over 10 s.
+func TestTakedownReplacesTheParityOfEditionsConcurrently(t *testing.T) {
+	archivetest.RunWithoutRebuild(t, 6, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
+		client, editions := a.NewClient(), []lumen.CID{a.CID}
+		for index := range 16 {
+			editions = append(editions, must(putOnto(a, client, map[string]string{fmt.Sprint("new", index): "content"}, lumen.PutOptions{})).CID)
+		}
+		plan := must(client.PlanTakedown(t.Context(), a.CID, "a"))
+		must(client.FindAffectedEntries(t.Context(), plan))
+		startTime := time.Now()
+		must(0, client.TakeDown(t.Context(), plan, a.Moderator))
+		if duration := time.Since(startTime); duration > 7*time.Second || plan.ParityError != "" {
+			t.Fatalf("the takedown took %v with the ParityError %q, expected at most 7 s and none", duration, plan.ParityError)
+		}
+		for _, a.CID = range []lumen.CID{editions[1], editions[len(editions)-1]} {
+			a.RequireMargin(lumen.CheckOptions{Path: "c"}, 1)
 		}
 	})
 }
