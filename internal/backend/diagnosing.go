@@ -9,6 +9,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/node"
+	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
@@ -22,6 +23,10 @@ func (b Diagnosing) AddProblems(err error) error {
 	if !IsRetryable(err) {
 		return err
 	}
+	return b.appendProblems(err)
+}
+
+func (b Diagnosing) appendProblems(err error) error {
 	// A busy client postpones joining, although its peers answer.
 	if status := b.GetStatus(); !status.Joined && status.PeerCount == 0 {
 		if status.Transport.Handshakes == 0 {
@@ -53,6 +58,19 @@ func (b Diagnosing) StartFetch(ctx context.Context, request download.Request) <-
 func (b Diagnosing) SaveChunk(ctx context.Context, data []byte, publisher *identity.Publisher) (upload.Result, error) {
 	saved, err := b.Node.SaveChunk(ctx, data, publisher)
 	return saved, b.AddProblems(err)
+}
+
+func (b Diagnosing) PublishTakedowns(ctx context.Context, subject takedown.Hash, statements []takedown.Signed) (takedown.Active, error) {
+	active, err := b.Node.PublishTakedowns(ctx, subject, statements)
+	return active, b.AddProblems(err)
+}
+
+func (b Diagnosing) PublishRevocations(ctx context.Context, signed []byte) error {
+	err := b.Node.PublishRevocations(ctx, signed)
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	return b.appendProblems(err)
 }
 
 func (b Diagnosing) RefreshTakedowns(ctx context.Context) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/backend/archivetest"
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
+	"github.com/lumen-archive/lumen/internal/takedown"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -42,6 +43,16 @@ func TestCatalogAndTakedownTimeoutsNameTheMissingConnection(t *testing.T) {
 		for index, err := range []error{resolveErr, listErr, local.RefreshTakedowns(t.Context())} {
 			if !errors.Is(err, lumen.ErrTimeout) || !strings.Contains(err.Error(), "no bootstrap peer of the network file has answered") {
 				t.Errorf("call %d: got %v, expected a timeout that names the bootstrap peers", index, err)
+			}
+		}
+		revoking := *a.Network
+		if err := revoking.Revoke(a.Root, a.Publisher.Public()); err != nil {
+			t.Fatal(err)
+		}
+		_, takedownErr := local.PublishTakedowns(t.Context(), takedown.Hash{}, nil)
+		for index, err := range []error{local.PublishRevocations(t.Context(), revoking.Revocations), takedownErr} {
+			if err == nil || !strings.Contains(err.Error(), "no bootstrap peer of the network file has answered") {
+				t.Errorf("publication %d: got %v, expected an error that names the bootstrap peers", index, err)
 			}
 		}
 	})
