@@ -44,8 +44,34 @@ type skippedOutput struct {
 	Error      errorReport `json:"error"`
 }
 
-func newSkippedOutput(path string, cause error) skippedOutput {
-	return skippedOutput{Path: path, PathBase64: manifest.EncodeNonUTF8Name(path), Error: classifyError(cause)}
+// diskDownload is the state of a command that downloads to the disk. The caller closes client.
+type diskDownload struct {
+	client    *lumen.Client
+	progress  *progress
+	startTime time.Time
+	skipped   []skippedOutput
+}
+
+// startDiskDownload resolves content, and starts a progress line that begins with verb.
+func (f fetchFlags) startDiskDownload(ctx context.Context, c *console, content *contentPath, verb string) (*diskDownload, error) {
+	f.memoryLimit = getMemoryLimit
+	f.cacheLimit = lumen.DefaultMemoryLimit / 3
+	startTime := time.Now()
+	client, err := f.openContent(ctx, c, content)
+	if err != nil {
+		return nil, err
+	}
+	return &diskDownload{client: client, progress: c.startProgress(verb), startTime: startTime}, nil
+}
+
+func (d *diskDownload) recordSkip(path string, cause error) {
+	d.skipped = append(d.skipped, skippedOutput{Path: path, PathBase64: manifest.EncodeNonUTF8Name(path), Error: classifyError(cause)})
+}
+
+// stopProgress also lists the skipped entries.
+func (d *diskDownload) stopProgress(c *console) {
+	d.progress.stop()
+	reportSkipped(c, d.skipped)
 }
 
 func (cmd *getCommand) Run(ctx context.Context, c *console) error {
@@ -55,33 +81,27 @@ func (cmd *getCommand) Run(ctx context.Context, c *console) error {
 	if cmd.Output == "" {
 		cmd.Output = path.Base(cmp.Or(cmd.Content.name, cmd.Content.cid.String()) + path.Clean("/"+cmd.Content.path))
 	}
-	cmd.memoryLimit = getMemoryLimit
-	cmd.cacheLimit = lumen.DefaultMemoryLimit / 3
-	start := time.Now()
-	client, err := cmd.openContent(ctx, c, &cmd.Content)
+	download, err := cmd.startDiskDownload(ctx, c, &cmd.Content, "Fetched")
 	if err != nil {
 		return err
 	}
-	defer client.Close()
+	defer download.client.Close()
 
-	progress := c.startProgress("Fetched")
-	options := lumen.GetOptions{Path: cmd.Content.path, MaxSize: int64(cmd.MaxSize), Overwrite: cmd.Overwrite, OnProgress: progress.update}
-	var skipped []skippedOutput
+	options := lumen.GetOptions{Path: cmd.Content.path, MaxSize: int64(cmd.MaxSize), Overwrite: cmd.Overwrite, OnProgress: download.progress.update}
 	if cmd.KeepGoing {
-		options.OnSkip = func(path string, cause error) { skipped = append(skipped, newSkippedOutput(path, cause)) }
+		options.OnSkip = download.recordSkip
 	}
-	size, err := client.GetPath(ctx, cmd.Content.cid, cmd.Output, options)
-	progress.stop()
-	reportSkipped(c, skipped)
+	size, err := download.client.GetPath(ctx, cmd.Content.cid, cmd.Output, options)
+	download.stopProgress(c)
 	if err != nil {
 		isResumable := ctx.Err() != nil || errors.Is(err, lumen.ErrTimeout) || disk.IsFull(err)
-		if isResumable && progress.doneBytes.Load() > 0 && !errors.Is(err, lumen.ErrIncomplete) {
+		if isResumable && download.progress.doneBytes.Load() > 0 && !errors.Is(err, lumen.ErrIncomplete) {
 			c.printNote("Run the same command again to resume.")
 		}
 		return cmd.addRemedy(err)
 	}
-	elapsed := time.Since(start)
-	if progress.isVisible {
+	elapsed := time.Since(download.startTime)
+	if download.progress.isVisible {
 		c.printNote("Fetched %s in %v to %s", formatSize(size), elapsed.Round(time.Millisecond), quoteName(cmd.Output))
 	}
 	output := getOutput{CID: cmd.Content.cid, Path: cmd.Content.path, Output: filepath.Clean(cmd.Output), Size: size, Seconds: elapsed.Seconds()}

@@ -32,23 +32,17 @@ type syncOutput struct {
 }
 
 func (cmd *syncCommand) Run(ctx context.Context, c *console) error {
-	cmd.memoryLimit = getMemoryLimit
-	cmd.cacheLimit = lumen.DefaultMemoryLimit / 3
-	start := time.Now()
-	client, err := cmd.openContent(ctx, c, &cmd.Content)
+	download, err := cmd.startDiskDownload(ctx, c, &cmd.Content, "Synced")
 	if err != nil {
 		return err
 	}
-	defer client.Close()
+	defer download.client.Close()
 
-	progress := c.startProgress("Synced")
-	var skipped []skippedOutput
-	result, err := client.Sync(ctx, cmd.Content.cid, cmd.Directory, lumen.SyncOptions{
+	result, err := download.client.Sync(ctx, cmd.Content.cid, cmd.Directory, lumen.SyncOptions{
 		Path: cmd.Content.path, Include: cmd.Include, Delete: cmd.Delete, KeepGoing: cmd.KeepGoing, IndexDirectory: cmd.IndexDirectory,
-		OnProgress: progress.update, OnSkip: func(path string, cause error) { skipped = append(skipped, newSkippedOutput(path, cause)) },
+		OnProgress: download.progress.update, OnSkip: download.recordSkip,
 	})
-	progress.stop()
-	reportSkipped(c, skipped)
+	download.stopProgress(c)
 	if result.IndexError != "" {
 		c.printNote("The next sync reads the files again, because the index was not saved: %s", escapeControls(result.IndexError))
 	}
@@ -63,7 +57,7 @@ func (cmd *syncCommand) Run(ctx context.Context, c *console) error {
 		c.printNote("No file matches --include.")
 	}
 	output := syncOutput{
-		CID: cmd.Content.cid, Path: cmd.Content.path, Output: cmd.Directory, SyncResult: result, Seconds: time.Since(start).Seconds(),
+		CID: cmd.Content.cid, Path: cmd.Content.path, Output: cmd.Directory, SyncResult: result, Seconds: time.Since(download.startTime).Seconds(),
 		PathBase64: manifest.EncodeNonUTF8Name(cmd.Content.path), OutputBase64: manifest.EncodeNonUTF8Name(cmd.Directory),
 	}
 	return c.printResult(output, "%s\n", summary)
