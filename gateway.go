@@ -2,6 +2,7 @@ package lumen
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"net"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/diskcache"
 	"github.com/lumen-archive/lumen/internal/gateway"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/webfiles"
 )
 
@@ -50,11 +52,20 @@ func OpenDiskCache(directory string, limit int64, logger *slog.Logger) (*DiskCac
 // Close unlocks the directory. A gateway that uses the cache goes on without it.
 func (c *DiskCache) Close() error { return c.cache.Close() }
 
+func (c *Client) fetchRevocations(ctx context.Context) (*identity.RevocationSet, error) {
+	// A node in another process is a storage node, which follows them.
+	if local, isLocal := c.backend.(interface{ PullRevocations(context.Context) }); isLocal {
+		local.PullRevocations(ctx)
+	}
+	return c.backend.ReadRevocationSet(ctx)
+}
+
 // NewGateway returns the handler of `lumen gateway`, which serves verified files at /lumen/CID/PATH.
 // It is valid until the client closes.
 func (c *Client) NewGateway(options GatewayOptions) http.Handler {
 	config := gateway.Config{
-		Resolver: c.resolver, Catalog: c.getCatalog(), Domain: options.Domain, Title: options.Title, NetworkFile: c.network.Format(),
+		Resolver: c.resolver, Catalog: c.getCatalog(), Domain: options.Domain, Title: options.Title,
+		Network: c.network, ReadRevocations: c.fetchRevocations,
 		MaxRequests: options.MaxRequests, MaxClientRequests: options.MaxClientRequests, Logger: options.Logger,
 	}
 	if bundle, err := webfiles.OpenBundle(); err == nil {

@@ -15,7 +15,7 @@ import (
 
 func TestNetworkSettingAcceptsTheURLOfAGateway(t *testing.T) {
 	network, root := identity.CreateNetwork(false)
-	server := httptest.NewServer(gateway.New(gateway.Config{Resolver: files.NewResolver(new(filestest.Store), 0), NetworkFile: network.Format()}))
+	server := httptest.NewServer(gateway.New(gateway.Config{Resolver: files.NewResolver(new(filestest.Store), 0), Network: network}))
 	defer server.Close()
 	u := newUser(t)
 	u.writeFile("config.toml", "network = '"+server.URL+"/network.toml'")

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/search"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -37,8 +39,9 @@ type Config struct {
 	Title string
 	// WebClient, if set, serves the files of the browser client, which appear below /web/.
 	WebClient http.Handler
-	// NetworkFile, if set, is served at /network.toml.
-	NetworkFile []byte
+	// Network, if set, is served at /network.toml, with the result of ReadRevocations if that is set too.
+	Network         *identity.Network
+	ReadRevocations func(context.Context) (*identity.RevocationSet, error)
 	// IsDenied, if set, refuses a path of a CID or of a name, even if Resolver does not know its bytes to be blocked.
 	IsDenied func(catalog.Reference) bool
 	// Domain serves each tree at CID.lumen.Domain, as is always done for localhost.
@@ -95,8 +98,8 @@ func New(config Config) http.Handler {
 		// No archived script runs on this origin, and the scope of the client's service worker is its own directory.
 		paths.Handle("GET /web/", http.StripPrefix("/web", config.WebClient))
 	}
-	if config.NetworkFile != nil {
-		paths.Handle("GET /network.toml", newNetworkFileHandler(config.NetworkFile))
+	if config.Network != nil {
+		paths.Handle("GET /network.toml", newNetworkFileHandler(config, g.logger))
 	}
 	for _, view := range []view{pathView, mirrorView} {
 		paths.Handle("GET /"+string(view)+"/{cid}", g.handleContent(view))

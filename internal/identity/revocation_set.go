@@ -212,6 +212,33 @@ func (n *Network) verifyRevocationLists(signedLists [][]byte) (*RevocationSet, e
 	return new(RevocationSet).addLists(lists)
 }
 
+// IncludeRevocations returns a copy of n whose file also has the lists of set. It fails if they exceed the length of a chain.
+func (n *Network) IncludeRevocations(set *RevocationSet) (*Network, error) {
+	own, err := n.NewRevocationSet(n.Revocations)
+	if err != nil {
+		return nil, err
+	}
+	merged, err := own.addLists(set.lists)
+	if err != nil {
+		return nil, err
+	}
+	var signedLists [][]byte
+	for _, list := range merged.lists {
+		signedLists = append(signedLists, list.signed)
+	}
+	extended := *n
+	switch {
+	case merged.digest == own.digest:
+	case len(signedLists) > maxChainLength:
+		return nil, fmt.Errorf("%d revocation lists exceed the limit of %d in a network file", len(signedLists), maxChainLength)
+	case len(signedLists) == 1:
+		extended.Revocations = signedLists[0]
+	default:
+		extended.Revocations = joinSignedLists(revocationChainFormat, signedLists)
+	}
+	return &extended, nil
+}
+
 // DecodeRevocationSet reverses RevocationSet.Encode, and verifies every list.
 func (n *Network) DecodeRevocationSet(encoded []byte) (*RevocationSet, error) {
 	rest, isKnownFormat := bytes.CutPrefix(encoded, []byte{revocationSetFormat})

@@ -64,6 +64,15 @@ func (n *Node) PublishRevocations(ctx context.Context, signed []byte) error {
 	return nil
 }
 
+// PullRevocations merges the revocations of a few peers, if they answer. A client does not follow them by itself.
+func (n *Node) PullRevocations(ctx context.Context) {
+	const peerCount = 3
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	peers := slices.Concat(n.endpoint.Table.SampleContacts(peerCount, routing.Peer.IsLive), n.finder.SampleBootstrapPeers(peerCount))
+	n.exchangeRevocations(ctx, peers[:min(len(peers), peerCount)])
+}
+
 // exchangeRevocations returns the targets that have saved this node's revocations, and sent theirs.
 func (n *Node) exchangeRevocations(ctx context.Context, targets []wire.Contact) (confirmed []wire.Contact) {
 	var mutex sync.Mutex
