@@ -26,7 +26,7 @@ func TestSearchGivesTheSameResultsOnEveryRoute(t *testing.T) {
 		return body == expected
 	})
 	_, page := fetchURL(t, url)
-	requireContains(t, page, "Lucia&#39;s archive", `href="work/default/books"`)
+	requireContains(t, page, "Lucia&#39;s archive", `href="item/default/books"`)
 
 	next := decodeJSON[lumen.SearchPage](d.run("search", "moby", "--json", "--limit", "2", localNode)).Next
 	if text := d.run("search", "moby", "--after", next, localNode); text != "default/books/Melville/Moby_Dick.pdf\t5 B\tMóby and others\n" {

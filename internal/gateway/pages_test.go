@@ -111,7 +111,7 @@ func TestNamedSiteOpensInItsOwnOriginAndHasAListing(t *testing.T) {
 			t.Errorf("%s has %q under the policy %q, expected the index page with scripts", v.location, v.body, v.header.Get("Content-Security-Policy"))
 		}
 	}
-	v.open("http://localhost/work/Lucia/my%20site").click("Browse the files").requireText("<h1><bdi>Lucia/my site<").requireText("other.txt")
+	v.open("http://localhost/item/Lucia/my%20site").click("Browse the files").requireText("<h1><bdi>Lucia/my site<").requireText("other.txt")
 	if v.click("Details").click("Download as tar"); !strings.Contains(v.header.Get("Content-Disposition"), "my site.tar") {
 		t.Errorf("the archive has the header %v", v.header)
 	}
@@ -128,7 +128,7 @@ func TestBoxOpensLinksAndSearchesForAnythingElse(t *testing.T) {
 			t.Errorf("%q leads to %s, which has %.80q", text, v.location, v.body)
 		}
 	}
-	v.submitBox("https://example.org/work/Lucia/letters").requireText("a b?#%.txt")
+	v.submitBox("https://example.org/item/Lucia/letters").requireText("a b?#%.txt")
 	v.submitBox("AC/DC").requireText("Nothing has all of these words")
 	v.submitBox("http://localhost/lumen/Lucia/absent").requireText("does not have this content").click("Go to the catalog").requireText("<h1>Lucia&#39;s &lt;archive&gt;</h1>")
 }
@@ -140,7 +140,7 @@ func TestNamedFileDownloadsUnderItsName(t *testing.T) {
 	for name, expected := range map[string]string{"Emma.epub": "Emma.epub", "emma": "emma.zip", "v1.2": "v1.2.zip"} {
 		names.addEdition(name, putFile(t, store, []byte("PK\x03\x04")), nil)
 		for _, actual := range []string{
-			v.open("/work/Lucia/" + name).click("Download").header.Get("Content-Disposition"), v.open("/lumen/Lucia/" + name + "@1?download").header.Get("Content-Disposition"),
+			v.open("/item/Lucia/" + name).click("Download").header.Get("Content-Disposition"), v.open("/lumen/Lucia/" + name + "@1?download").header.Get("Content-Disposition"),
 		} {
 			if actual != "attachment; filename="+expected {
 				t.Errorf("%s: %q, expected the file name %s", name, actual, expected)
@@ -159,13 +159,13 @@ func TestWorkPageLeadsToEachEditionThatIsNotDenied(t *testing.T) {
 		return reference.CID == names.entries[1].CID || reference.Path == "secret.txt"
 	}
 	v := newVisitor(t, store, Config{Catalog: names, IsDenied: isDenied})
-	v.open("/work/Lucia/letters").requireText("&lt;b&gt;third").requireText("CC0-1.0")
+	v.open("/item/Lucia/letters").requireText("&lt;b&gt;third").requireText("CC0-1.0")
 	if strings.Contains(v.body, "Edition 2") || strings.Contains(v.body, "secret") {
 		t.Errorf("the page has denied content: %s", v.body)
 	}
 	v.click("Edition 1").requireText("earlier edition").click("may.txt").requireText("first")
-	v.open("/work/Lucia/letters@1").click(names.entries[0].CID.String()).click("may.txt").requireText("first")
-	v.open("/work/Lucia/letters@2").requireText("taken down")
+	v.open("/item/Lucia/letters@1").click(names.entries[0].CID.String()).click("may.txt").requireText("first")
+	v.open("/item/Lucia/letters@2").requireText("taken down")
 }
 
 // F861: with U+202E, a browser displays this name as invoiceexe.txt.
@@ -173,7 +173,7 @@ func TestFileNameCannotReverseItsExtension(t *testing.T) {
 	store, names := new(filestest.Store), new(entryCatalog)
 	names.addEdition("letters", putTree(t, store, map[string]string{"invoice\u202etxt.exe": "content"}), nil)
 	v := newVisitor(t, store, Config{Catalog: names})
-	for _, page := range []string{"/lumen/Lucia/letters/", "/work/Lucia/letters"} {
+	for _, page := range []string{"/lumen/Lucia/letters/", "/item/Lucia/letters"} {
 		if v.open(page).click("invoicetxt.exe"); v.body != "content" {
 			t.Errorf("the link on %s leads to %.80q, expected the file", page, v.body)
 		}

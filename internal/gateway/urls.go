@@ -10,7 +10,7 @@ import (
 )
 
 // workSegment starts the URL of a work's page.
-const workSegment = "work"
+const workSegment = "item"
 
 // formatURL returns the URL of itemPath below the name or the CID of t, relative to the front page.
 func (t target) formatURL(space view, itemPath string) string {

@@ -101,7 +101,7 @@ func parseURL(address string) (readings []catalog.Reference) {
 		if root, err := manifest.ParseCID(segment); err == nil && len(readings) == 0 {
 			return []catalog.Reference{{CID: root, Path: remainder}}
 		}
-		if reference, err := catalog.ParseReference(remainder); err == nil && slices.Contains([]string{"lumen", "list", "work"}, segment) {
+		if reference, err := catalog.ParseReference(remainder); err == nil && slices.Contains([]string{"lumen", "list", "item"}, segment) {
 			readings = append(readings, reference)
 			if isCID(reference) {
 				break

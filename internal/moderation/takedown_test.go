@@ -197,7 +197,7 @@ func TestGatewayServesNamesAndTheCatalog(t *testing.T) {
 				t.Errorf("%.60s has status %d, expected %d", url, status, expected)
 			}
 		}
-		if page := requestURL(gateway, "/").Body.String(); strings.Count(page, "<tr>") != 4 || strings.Contains(page, "<script>") || !strings.Contains(page, "work/test/%3Cscript%3E%3F%23%25@1") {
+		if page := requestURL(gateway, "/").Body.String(); strings.Count(page, "<tr>") != 4 || strings.Contains(page, "<script>") || !strings.Contains(page, "item/test/%3Cscript%3E%3F%23%25@1") {
 			t.Errorf("front page: %s", page)
 		}
 		if page := requestURL(gateway, "/?q=SITE").Body.String(); strings.Count(page, "<tr>") != 2 {
