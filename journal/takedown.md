@@ -50,3 +50,30 @@ Polling for digests adds 30 bytes/s each way to an idle node: 1.707 against 1.67
 Every edition of an updated tree lists the groups of its base. A takedown read, encoded and uploaded the replacement once for each edition, in no order.
 It now keeps the groups that it has saved, and begins with the edition that it names. With 73 editions and a group of about 24 MB, on a loaded devnet, one
 run each, that took 16 s of CPU instead of 27 s. The rest, about 0.2 s for each edition, does not depend on the size of the group.
+
+That rest was round trips: the search for each edition's lists, and their saves (F792). After the named edition, 16 now run at once, and only the encoding
+is serial, for its memory. With 17 editions, in virtual time, the takedown took 4.2 s instead of 10.6 s, in one run each.
+
+## A small file that is uploaded again (F795)
+
+A takedown named a packed file as a range of its pack. `put --onto` with the same file made a new pack, which was readable and found by search.
+Manifests have no hash of a packed file, so no reader can recognize it before it has all of its bytes.
+
+| Option | Outcome |
+|---|---|
+| Readers hash each small file and look that up | Rejected. It would stop a modified uploader too, but a range would need the whole file, each file would cost a round trip once takedowns exceed 3 MiB, and search reads no content |
+| The uploader compares paths and sizes with the base edition | Rejected. It misses a renamed file, and refuses a corrected one |
+| The uploader gives a covered file a chunk of its own, which readers block | Rejected. The CID of a tree would depend on the takedowns |
+| A new field with content hashes | Rejected. It needs its own index and lookup, and a5fea08 would ignore it |
+| **The statement also has the range of the chunk that the file is by itself, and the upload's scan looks up each small file's hash** | Chosen. Nodes, the protocol and stored statements do not change, and a5fea08 blocks the file's own CID. A takedown of such a CID also stops its upload in a tree |
+
+- The hashes made the preview of a takedown in force report twice its size. The statement now has the totals of the stored ranges, which earlier releases skip.
+- The moderator reads the files before the statement, since holders withhold them afterwards. For the same reason a file that is blocked already gets no hash (F862).
+- A directory can have a common file, such as a license text, which nobody could then publish. `--allow-copies` is for that.
+- In a network with takedowns, the scan reads small files whole, instead of their first 64 KiB. An upload of a tree fails while its program knows the takedowns to be incomplete.
+
+## Empty files (F741)
+
+An empty file has no range, so search showed its name. A takedown that covers one now has a range of a key that is derived from its path, and search looks up
+the keys of an empty file's path and of its ancestors. A key of the CID alone would fail at the next update, which inherits the file, so there is also one for each name of that CID.
+A key of the path alone would hide that path in every tree.
