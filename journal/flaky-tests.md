@@ -81,8 +81,16 @@ that the others offered, so only a path above 6.25 Mbit/s got requests. Behind a
 
 A third interval would further delay the reaction to the reader's own queue, and we did not measure that cost.
 
-One cause remains, which gave 3.06 in 1 of about 1,700 runs with both changes. The queue delay stayed at 34 ms throughout, probably a stale
-sample of another path while one source had every request. Between 15 and 35 ms the downlink is neither congested nor probed.
+One cause remained, which gave 3.06 in 1 of about 1,700 runs, and 3.67 in 1 of 706 others. The downlink's queue counts as at most the latest
+sample of another path. A trace showed that sample at 28 ms for 24 s. Between 15 and 35 ms the downlink is neither congested nor probed,
+so the other sources stayed negligible, got no request, and gave no new sample. Whether a run gets there depends on the order of goroutines.
+A sample with a queue now expires after 16 samples of one other path. One without a queue still counts: it is what tells a source's own queue
+from the downlink's, and we did not measure the cost of dropping it.
+
+| Variant | Runs | Delay fixed at 15 to 35 ms for 15 intervals or more | Median | p99 | Worst |
+|---|---|---|---|---|---|
+| No expiry | 1,328 | 4 runs | 1.86 | 2.41 | 2.93 |
+| Expiry (chosen) | 937 | 0 runs | 1.87 | 2.36 | 2.61 |
 
 ## No source took the last block
 
@@ -118,6 +126,21 @@ listener on the same number, which lasts as long as the devnet.
 number while it runs. The other tests were read for such races: the testbed takes a random loopback address for
 each run, `lumentest` and the gateways take port 0, and the NAT-PMP mock skips if its address is taken. We
 suspected the admin test's node of taking the default UDP port, wrongly: on a loopback network it picks a free one.
+
+## Hooks that tests replaced
+
+A canceled read-ahead read `filestest.Store.BeforeFetch` while a test assigned it. Such hooks are now a `filestest.Hook`, which has a lock.
+
+## Second opinions on changed tests
+
+Each is by a model that did not write the change.
+
+| Test and change | Finding |
+|---|---|
+| `TestLateChunkThatBlocksNoReader…`: 32 MiB, from 8 | As strict. The limit is the read-ahead plus one block, and the test fetches exactly the read-ahead. Without the wait for a reader it fetches 56 MB, and fails 5 runs of 5. |
+| `TestRememberedCapacityEnlarges…`: a later sample | As strict. Without the remembered rate the ratio is 1.0 to 1.1 for a limit of 2, in 4 runs of 4. |
+| `TestSlowHandlerAndCancel`: 1.5 s, from 1 s | By reading: less is queued and more is sent by then, so both limits are tighter. It no longer requires the uplink's estimate to converge in 1 s, which the product does not always do. |
+| `TestRcloneGetsAnErrorStatus…`: a flag in one hook | By reading: as strict, since the same fetches fail. It has its first form again. |
 
 ## A crash under the race detector
 

@@ -17,6 +17,8 @@ const (
 	// The queue in front of the downlink is kept between minQueueDelay and maxQueueDelay.
 	minQueueDelay = 15 * time.Millisecond
 	maxQueueDelay = 35 * time.Millisecond
+	// A queue that another path has met is out of date after maxSameOriginSamples, which take a few intervals.
+	maxSameOriginSamples = 16
 	// Requests are paced, in bursts of at most pacingBurst. They may exceed the capacity by up to
 	// maxPacingGain, but by no more than would build a queue of pacingQueueDelay in one latency.
 	pacingBurst      = 30 * time.Millisecond
@@ -94,6 +96,8 @@ type downlink struct {
 	queueDelay, standingDelay time.Duration
 	// otherSample is the latest of another path than lastSample.
 	lastSample, otherSample queueSample
+	// sameOriginCount counts the samples since otherSample.
+	sameOriginCount int
 
 	// Each outstanding byte is charged one byte per latency of its path. chargedRate is their sum,
 	// which may reach gain times the capacity.
@@ -294,6 +298,12 @@ func (d *downlink) addQueueSample(origin *path, delay time.Duration) {
 	}
 	if origin != d.lastSample.origin {
 		d.otherSample = d.lastSample
+		d.sameOriginCount = 0
+	}
+	d.sameOriginCount++
+	// A sample without a queue still shows that the delays of origin are its own. One with a queue does not bound its present length.
+	if d.sameOriginCount > maxSameOriginSamples && d.otherSample.delay > minQueueDelay {
+		d.otherSample = queueSample{}
 	}
 	d.lastSample = queueSample{origin, delay}
 	if d.otherSample.origin != nil {

@@ -175,3 +175,17 @@ func TestQueueLowersTheGainOnlyAfterTwoFullIntervals(t *testing.T) {
 		}
 	}
 }
+
+func TestOldQueueSampleOfAnotherPathBoundsTheDelayOnlyIfItMetNoQueue(t *testing.T) {
+	const ownDelay = 2 * maxQueueDelay
+	for otherDelay, expected := range map[time.Duration]time.Duration{0: 0, (minQueueDelay + maxQueueDelay) / 2: ownDelay} {
+		d, soleSource := newDownlink(), new(path)
+		d.addQueueSample(new(path), otherDelay)
+		for range 100 {
+			d.addQueueSample(soleSource, ownDelay)
+		}
+		if first, last := d.interval.queueDelays[1], d.interval.queueDelays[100]; first != otherDelay || last != expected {
+			t.Errorf("after a sample of %v, the first and last delays are %v and %v, expected %[1]v and %[4]v", otherDelay, first, last, expected)
+		}
+	}
+}
