@@ -48,16 +48,22 @@ func runIP(format string, values ...any) error {
 	return nil
 }
 
-// addNamespace creates the namespace name, with a TUN device of the same name that leads to peerPorts.
-func (n *Namespaces) addNamespace(name, ephemeralPorts, peerPorts string) error {
+// createNamespace creates the namespace name, with a TUN device of the same name.
+func (n *Namespaces) createNamespace(name string) error {
 	descriptor, err := openTUN(name)
 	if err != nil {
 		return fmt.Errorf("open the TUN device %s: %w", name, err)
 	}
 	n.devices = append(n.devices, descriptor)
+	return errors.Join(runIP("netns add %s", name), runIP("link set %s netns %[1]s", name))
+}
+
+// addNamespace creates the namespace name, whose TUN device leads to peerPorts.
+func (n *Namespaces) addNamespace(name, ephemeralPorts, peerPorts string) error {
+	if err := n.createNamespace(name); err != nil {
+		return err
+	}
 	return errors.Join(
-		runIP("netns add %s", name),
-		runIP("link set %s netns %[1]s", name),
 		exec.Command("ip", "netns", "exec", name, "sysctl", "-w", "net.ipv4.ip_local_port_range="+ephemeralPorts,
 			"net.ipv4.conf.all.route_localnet=1", "net.ipv4.conf.all.accept_local=1", "net.ipv4.conf.all.rp_filter=0", "net.ipv4.conf."+name+".rp_filter=0",
 			"net.ipv4.tcp_rmem="+tcpBufferSizes, "net.ipv4.tcp_wmem="+tcpBufferSizes).Run(),

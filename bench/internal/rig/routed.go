@@ -29,14 +29,10 @@ func NewRoutedNamespaces() (*Namespaces, error) {
 }
 
 func (n *Namespaces) addRoutedNamespace(name, address string) error {
-	descriptor, err := openTUN(name)
-	if err != nil {
-		return fmt.Errorf("open the TUN device %s: %w", name, err)
+	if err := n.createNamespace(name); err != nil {
+		return err
 	}
-	n.devices = append(n.devices, descriptor)
 	return errors.Join(
-		runIP("netns add %s", name),
-		runIP("link set %s netns %[1]s", name),
 		runIP("-n %s link set lo mtu 1500 up", name),
 		runIP("-n %s link set %[1]s txqueuelen 20000 gso_max_segs 1 up", name),
 		runIP("-n %s address add %s/32 dev %[1]s", name, address),
