@@ -14,7 +14,7 @@ import (
 
 func TestSampledLookupFindsTheClosestNodesAndHoldersWithFewSessions(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		cluster := nodetest.NewCluster(t, 26, nil)
+		cluster := nodetest.NewFiveReplicaCluster(t, 26, nil)
 		saved, _ := cluster.Save(cluster.AddClient(nodetest.Options{}), cluster.MakeData(100))
 		endpoint, _ := startScriptedPeer(t, cluster, func(*rpc.Endpoint) {})
 		endpoint.Self.UpdateRecord(func(record *identity.Record) { record.Address = netip.AddrPort{} })
