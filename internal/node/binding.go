@@ -29,7 +29,7 @@ func encodeBinding(id identity.NetworkID) []byte {
 
 // bindToNetwork refuses a data directory of another network, in which nobody could find its replicas.
 func (n *Node) bindToNetwork() error {
-	id, path := n.config.Network.ID, n.getPath(bindingFileName)
+	id, path := n.config.Network.ID, n.config.getDataPath(bindingFileName)
 	// The first release wrote no binding. A damaged one is no better than none.
 	stored, _ := disk.ReadFile(n.config.FS, path)
 	switch {
@@ -59,7 +59,7 @@ func (n *Node) hasOnlyForeignSignatures() bool {
 			validities = append(validities, authorization.IsSignedFor(n.config.Network.ID, key))
 		}
 	}
-	receipts, _ := provider.SampleLegacyReceipts(n.config.FS, n.getPath(ProvidersFileName), signatureSampleSize) // An unreadable table proves nothing.
+	receipts, _ := provider.SampleLegacyReceipts(n.config.FS, n.config.getDataPath(ProvidersFileName), signatureSampleSize) // An unreadable table proves nothing.
 	for _, receipt := range receipts {
 		validities = append(validities, receipt.Verify(n.config.Network.ID) == nil)
 	}

@@ -34,8 +34,6 @@ type Node struct {
 	localReads chan struct{}
 	// localProgressTime is when any of those reads last got bytes.
 	localProgressTime atomic.Pointer[time.Time]
-	// revocationsChanged starts a push to the attached nodes. It is nil in a client.
-	revocationsChanged chan struct{}
 
 	// isFirstRun means that no node has run with this node's key before.
 	isFirstRun bool
@@ -81,6 +79,7 @@ func (n *Node) open() error {
 
 func (n *Node) startServices() {
 	n.isFirstRun = n.store != nil && n.claimFirstRun(n.endpoint.Self.KeyPair.Public())
+	n.revocationExchange = newRevocationExchange(n.revocations, n.config.Network, n.endpoint)
 	n.createCarriers()
 	n.createRecords()
 	n.createDownloader()
@@ -103,7 +102,8 @@ func (n *Node) createServer() {
 		config.Storage = &server.Storage{StoreConfig: n.getStoreConfig(), RecordConfig: n.getRecordConfig(), Map: n.finder.Map, Relay: nat.NewRelay(n.endpoint, n.finder.Map)}
 		n.finder.FindAttachedRoute = config.Storage.Relay.FindAttachedRoute
 		config.Storage.Relay.Carriers = n.config.Carriers
-		n.addRevocationPusher(config.Storage.Relay)
+		n.revocations.changed = make(chan struct{}, 1)
+		n.addWorker(func(ctx context.Context) { n.revocationExchange.runPushes(ctx, config.Storage.Relay) })
 	}
 	n.server = server.New(config)
 	if disk.IsAvailable && n.store != nil {

@@ -93,7 +93,7 @@ func (p *profile) setUplinkRate(rate int64) {
 // startProfile advertises what an earlier run has measured, before the first handshake.
 func (n *Node) startProfile() {
 	var p profile
-	data, err := disk.ReadFile(n.config.FS, n.getPath(profileFileName))
+	data, err := disk.ReadFile(n.config.FS, n.config.getDataPath(profileFileName))
 	if err == nil {
 		p, err = parseProfile(data)
 	}
@@ -159,7 +159,7 @@ func (n *Node) saveProfile(p profile) {
 	p.Version = profileVersion
 	data, err := json.Marshal(p)
 	if err == nil {
-		err = disk.ReplaceFile(n.config.FS, n.getPath(profileFileName), disk.WriteOptions{Mode: 0o600, Sync: true}, data)
+		err = disk.ReplaceFile(n.config.FS, n.config.getDataPath(profileFileName), disk.WriteOptions{Mode: 0o600, Sync: true}, data)
 	}
 	if err != nil {
 		n.config.Logger.Debug("cannot save the profile", "error", err)

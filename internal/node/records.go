@@ -30,7 +30,7 @@ func (n *Node) openProviders(budget diskBudget) (err error) {
 	config := &n.config
 	absenceTimeout := config.Repair.WithDefaults().AbsenceTimeout
 	n.providers, err = provider.Open(provider.Config{
-		FS: config.FS, Directory: n.getPath(RecordsDirectoryName), CheckParent: n.store.GetDiskError,
+		FS: config.FS, Directory: n.config.getDataPath(RecordsDirectoryName), CheckParent: n.store.GetDiskError,
 		// Other tables have the same records, so the chunks get the disk first.
 		LoadAfter: n.store.Indexed(),
 		Limit:     budget.recordLimit, MaxBytes: budget.tableBytes, Logger: config.Logger,
@@ -68,7 +68,7 @@ func (n *Node) createRecords() {
 	settings := config.Repair.WithDefaults()
 	n.records = records.New(records.Config{
 		Endpoint: n.endpoint, Finder: n.finder, Authorizer: n.authorizer, Table: n.providers, Store: n.store,
-		LegacyPath: n.getPath(ProvidersFileName), IsJoined: func() bool { return n.membership.IsJoined() },
+		LegacyPath: n.config.getDataPath(ProvidersFileName), IsJoined: func() bool { return n.membership.IsJoined() },
 		GetAbsence: n.getHolderAbsence, AbsenceTimeout: settings.AbsenceTimeout, AuditInterval: settings.AuditInterval,
 		AreVotersReachable: n.areVotersReachable,
 		Random:             config.newRandom("records"), Logger: config.Logger,

@@ -18,27 +18,27 @@ func (n *Node) rememberDownlink() {
 	if n.config.PeerDirectory == "" {
 		return
 	}
-	path := n.getPeerDirectoryPath(downlinkFileName)
+	file := n.config.getPeerFile(downlinkFileName)
 	var record downlinkRecord
-	if data, err := disk.ReadFile(n.config.FS, path); err == nil && json.Unmarshal(data, &record) == nil {
+	if data, err := file.read(); err == nil && json.Unmarshal(data, &record) == nil {
 		n.downloader.SetRememberedCapacity(record.BytesPerSecond)
 	}
 	n.closers = append(n.closers, func() error {
-		if err := n.saveDownlink(path); err != nil {
+		if err := saveDownlink(file, n.downloader.GetCapacity()); err != nil {
 			n.config.Logger.Info("cannot save the downlink's capacity", "error", err)
 		}
 		return nil
 	})
 }
 
-func (n *Node) saveDownlink(path string) error {
-	record := downlinkRecord{BytesPerSecond: n.downloader.GetCapacity()}
+func saveDownlink(file stateFile, bytesPerSecond int64) error {
+	record := downlinkRecord{BytesPerSecond: bytesPerSecond}
 	if record.BytesPerSecond == 0 {
 		return nil
 	}
-	if err := n.createPeerDirectory(); err != nil {
+	if err := file.prepare(); err != nil {
 		return err
 	}
 	data, _ := json.Marshal(record) // An integer always has an encoding.
-	return disk.ReplaceFile(n.config.FS, path, disk.WriteOptions{Mode: 0o600}, data)
+	return disk.ReplaceFile(file.fs, file.path, disk.WriteOptions{Mode: 0o600}, data)
 }

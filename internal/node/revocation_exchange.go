@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/lookup"
+	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -47,7 +49,7 @@ func (n *Node) findRecipients(ctx context.Context) (lookup.Recipients, error) {
 func (n *Node) PublishRevocations(ctx context.Context, signed []byte) error {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	if _, _, err := n.adoptRevocations(signed, n.decodeRevocationList); err != nil {
+	if _, _, err := n.revocations.adoptRevocations(signed, newListDecoder(n.config.Network)); err != nil {
 		return err
 	}
 	recipients, err := n.findRecipients(ctx)
@@ -55,9 +57,9 @@ func (n *Node) PublishRevocations(ctx context.Context, signed []byte) error {
 		return fmt.Errorf("publish revocations: %w", err)
 	}
 	// The first round collects what any node knows, and the second confirms the union.
-	n.exchangeRevocations(ctx, recipients.Targets)
+	n.revocationExchange.exchangeRevocations(ctx, recipients.Targets)
 	recipients = recipients.IncludeVoters()
-	if answerCount := len(n.exchangeRevocations(ctx, recipients.Targets)); answerCount < recipients.CountRequired(0) {
+	if answerCount := len(n.revocationExchange.exchangeRevocations(ctx, recipients.Targets)); answerCount < recipients.CountRequired(0) {
 		return fmt.Errorf("only %d of %d nodes confirmed the revocations, which may be in force on this side of a partition alone; try again, "+
 			"after `lumen network repair` if the others are gone for good", answerCount, recipients.ExpectedCount)
 	}
@@ -70,16 +72,48 @@ func (n *Node) PullRevocations(ctx context.Context) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
 	peers := slices.Concat(n.endpoint.Table.SampleContacts(peerCount, routing.Peer.IsLive), n.finder.SampleBootstrapPeers(peerCount))
-	n.exchangeRevocations(ctx, peers[:min(len(peers), peerCount)])
+	n.revocationExchange.exchangeRevocations(ctx, peers[:min(len(peers), peerCount)])
+}
+
+// revocationExchange merges the revocations of this node with those of its peers.
+type revocationExchange struct {
+	store    *revocationStore
+	network  *identity.Network
+	endpoint *rpc.Endpoint
+	// gate bounds the requests of peers.
+	gate *rpc.Gate
+}
+
+func newRevocationExchange(store *revocationStore, network *identity.Network, endpoint *rpc.Endpoint) *revocationExchange {
+	return &revocationExchange{store: store, network: network, endpoint: endpoint, gate: rpc.NewGate(maxRevocationBytes, identity.MaxUnpagedSetSize)}
+}
+
+// runPushes sends each change of the revocations to the nodes that are attached to relay. They are in no
+// routing table, so the fanout omits them. Pushes overlap, so that an unresponsive node does not delay the next change.
+func (e *revocationExchange) runPushes(ctx context.Context, relay *nat.Relay) {
+	var pushes sync.WaitGroup
+	defer pushes.Wait()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.store.changed:
+			pushes.Go(func() { e.exchangeRevocations(ctx, relay.ListAttached(e.endpoint.Self.ID, math.MaxInt)) })
+		}
+	}
+}
+
+func (e *revocationExchange) mergePeerRevocations(ctx context.Context, peer wire.Contact) (hasAnswered bool) {
+	return len(e.exchangeRevocations(ctx, []wire.Contact{peer})) > 0
 }
 
 // exchangeRevocations returns the targets that have saved this node's revocations, and sent theirs.
-func (n *Node) exchangeRevocations(ctx context.Context, targets []wire.Contact) (confirmed []wire.Contact) {
+func (e *revocationExchange) exchangeRevocations(ctx context.Context, targets []wire.Contact) (confirmed []wire.Contact) {
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, target := range targets {
 		calls.Go(func() {
-			if n.exchangeRevocationSet(ctx, target) == nil {
+			if e.exchangeRevocationSet(ctx, target) == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				confirmed = append(confirmed, target)
@@ -91,20 +125,20 @@ func (n *Node) exchangeRevocations(ctx context.Context, targets []wire.Contact) 
 }
 
 // exchangeRevocationSet sends pages in both directions until target has saved the set of this node.
-func (n *Node) exchangeRevocationSet(ctx context.Context, target wire.Contact) error {
+func (e *revocationExchange) exchangeRevocationSet(ctx context.Context, target wire.Contact) error {
 	// The first call offers a small set whole, which saves a round trip, and nothing of a large one.
 	const maxOfferedCount = 2
 	var peerIDs []uint64
-	if ids := n.authorizer.GetRevocationSet().ListIDs(); len(ids) > maxOfferedCount {
+	if ids := e.store.authorizer.GetRevocationSet().ListIDs(); len(ids) > maxOfferedCount {
 		peerIDs = ids
 	}
 	for range maxRevocationCallCount {
-		offered := n.authorizer.GetRevocationSet()
-		answer, err := n.callWithRevocations(ctx, target, offered, peerIDs)
+		offered := e.store.authorizer.GetRevocationSet()
+		answer, err := e.callWithRevocations(ctx, target, offered, peerIDs)
 		if err != nil {
 			return err
 		}
-		merged := n.authorizer.GetRevocationSet()
+		merged := e.store.authorizer.GetRevocationSet()
 		if answer.SavedDigest == merged.Digest() {
 			return nil
 		}
@@ -117,33 +151,33 @@ func (n *Node) exchangeRevocationSet(ctx context.Context, target wire.Contact) e
 }
 
 // callWithRevocations sends the lists of offered that are not in peerIDs, and adopts those of the answer.
-func (n *Node) callWithRevocations(ctx context.Context, target wire.Contact, offered *identity.RevocationSet, peerIDs []uint64) (answer wire.MergeRevocations, _ error) {
+func (e *revocationExchange) callWithRevocations(ctx context.Context, target wire.Contact, offered *identity.RevocationSet, peerIDs []uint64) (answer wire.MergeRevocations, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
 	request := &wire.MergeRevocations{IsPaged: true, KnownIDs: offered.ListIDs()}
 	message := wire.EncodeWithBody(request, offered.EncodePage(peerIDs), transport.ClassMaintenance)
-	response, err := n.endpoint.CallWithBody(ctx, target, message, &answer, identity.MaxUnpagedSetSize)
+	response, err := e.endpoint.CallWithBody(ctx, target, message, &answer, identity.MaxUnpagedSetSize)
 	if err != nil {
 		return answer, err
 	}
-	received, _, err := n.adoptRevocations(response.Body, n.config.Network.DecodeRevocationSet)
+	received, _, err := e.store.adoptRevocations(response.Body, e.network.DecodeRevocationSet)
 	if err == nil && !answer.IsPaged {
 		answer = wire.MergeRevocations{KnownIDs: received.ListIDs(), SavedDigest: received.Digest()}
 	}
 	return answer, err
 }
 
-func (n *Node) compareRevocations(ctx context.Context, peer wire.Contact, pong *wire.Pong) {
-	set := n.authorizer.GetRevocationSet()
+func (e *revocationExchange) compareRevocations(ctx context.Context, peer wire.Contact, pong *wire.Pong) {
+	set := e.store.authorizer.GetRevocationSet()
 	serial, _ := set.GetLatest()
-	if n.store != nil && (serial != pong.RevocationSerial || pong.RevocationDigest != set.Digest()) {
-		n.exchangeRevocations(ctx, []wire.Contact{peer})
+	if serial != pong.RevocationSerial || pong.RevocationDigest != set.Digest() {
+		e.exchangeRevocations(ctx, []wire.Contact{peer})
 	}
 }
 
-// handleMergeRevocations adopts the body of request, answers, and passes any change on.
-func (n *Node) handleMergeRevocations(request *rpc.Request, message *wire.MergeRevocations) {
-	if !message.IsPaged && len(n.authorizer.GetRevocationSet().ListIDs()) > identity.MaxUnpagedListCount {
+// handleMergeRevocations adopts the body of request, answers, and passes any change on until nodeCtx ends.
+func (e *revocationExchange) handleMergeRevocations(nodeCtx context.Context, request *rpc.Request, message *wire.MergeRevocations) {
+	if !message.IsPaged && len(e.store.authorizer.GetRevocationSet().ListIDs()) > identity.MaxUnpagedListCount {
 		request.Reply(wire.NewReject(wire.ReasonUnsupported, errors.New("the network's revocations exceed what this release can receive; upgrade it")))
 		return
 	}
@@ -151,7 +185,7 @@ func (n *Node) handleMergeRevocations(request *rpc.Request, message *wire.MergeR
 		request.Reply(wire.NewReject(wire.ReasonInvalid, fmt.Errorf("revocations of %d bytes exceed the limit of %d", request.BodySize, identity.MaxUnpagedSetSize)))
 		return
 	}
-	release := n.revocationGate.Acquire(request.Caller.ID, max(request.BodySize, minRevocationCost))
+	release := e.gate.Acquire(request.Caller.ID, max(request.BodySize, minRevocationCost))
 	if release == nil {
 		request.Reply(wire.NewBusy(time.Second))
 		return
@@ -163,21 +197,21 @@ func (n *Node) handleMergeRevocations(request *rpc.Request, message *wire.MergeR
 		var received *identity.RevocationSet
 		isChanged := false
 		if err == nil {
-			received, isChanged, err = n.adoptRevocations(body, n.config.Network.DecodeRevocationSet)
+			received, isChanged, err = e.store.adoptRevocations(body, e.network.DecodeRevocationSet)
 		}
-		saved := n.revocationWriter.Flush(ctx)
+		saved := e.store.writer.Flush(ctx)
 		release()
 		if err != nil {
 			request.Reply(wire.NewReject(wire.ReasonInvalid, err))
 			return
 		}
 		if len(received.ListKeysAbsentFrom(saved)) == 0 {
-			request.Send(encodeRevocationAnswer(message, n.authorizer.GetRevocationSet(), saved))
+			request.Send(encodeRevocationAnswer(message, e.store.authorizer.GetRevocationSet(), saved))
 		} else {
 			request.Reply(wire.NewBusy(time.Second))
 		}
 		if isChanged {
-			n.exchangeRevocations(n.ctx, n.endpoint.Table.SampleContacts(revocationFanout, routing.Peer.IsLive))
+			e.exchangeRevocations(nodeCtx, e.endpoint.Table.SampleContacts(revocationFanout, routing.Peer.IsLive))
 		}
 	})
 }
@@ -188,4 +222,8 @@ func encodeRevocationAnswer(request *wire.MergeRevocations, current, saved *iden
 	}
 	answer := &wire.MergeRevocations{IsPaged: true, KnownIDs: current.ListIDs(), SavedDigest: saved.Digest()}
 	return wire.EncodeWithBody(answer, current.EncodePage(request.KnownIDs), transport.ClassMaintenance)
+}
+
+func (n *Node) exchangeRevocations(ctx context.Context, targets []wire.Contact) []wire.Contact {
+	return n.revocationExchange.exchangeRevocations(ctx, targets)
 }

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"math"
-	"sync"
+	"log/slog"
 
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/rpc"
 )
 
@@ -22,82 +20,68 @@ const (
 // revocationDecoder verifies a file or a message body.
 type revocationDecoder func([]byte) (*identity.RevocationSet, error)
 
-func (n *Node) decodeRevocationList(signed []byte) (*identity.RevocationSet, error) {
-	return n.config.Network.NewRevocationSet(signed)
+// newListDecoder returns the decoder of one signed list.
+func newListDecoder(network *identity.Network) revocationDecoder {
+	return func(signed []byte) (*identity.RevocationSet, error) { return network.NewRevocationSet(signed) }
+}
+
+// revocationStore changes the revocations that authorizer enforces, and keeps them in a file.
+type revocationStore struct {
+	authorizer *identity.Authorizer
+	logger     *slog.Logger
+	// writer is nil without a file.
+	writer *disk.StateWriter[identity.RevocationSet]
+	// changed starts a push to the attached nodes. It is nil in a client.
+	changed chan struct{}
 }
 
 // openRevocations loads the lists of a storage node, or those that a client has kept in its peer directory.
-func (n *Node) openRevocations() {
-	n.loadRevocations(n.getRevocationsPath(), n.config.Network.DecodeRevocationSet)
+func (n *Node) openRevocations(file stateFile) {
+	n.revocations.loadFile(file, n.config.Network.DecodeRevocationSet)
 	if n.store != nil {
-		n.loadRevocations(n.getPath(latestRevocationsFileName), n.decodeRevocationList)
+		n.revocations.loadFile(n.getDataFile(latestRevocationsFileName), newListDecoder(n.config.Network))
 	}
-	n.revocationWriter = disk.NewStateWriter(n.authorizer.GetRevocationSet, n.writeRevocations)
-	n.addWorker(func(ctx context.Context) {
-		n.revocationWriter.Run(ctx, func(err error) { n.config.Logger.Warn("cannot save the revocations, and will retry", "error", err) })
+	n.revocations.createWriter(file)
+	n.addWorker(n.revocations.runWriter)
+}
+
+func (s *revocationStore) createWriter(file stateFile) {
+	s.writer = disk.NewStateWriter(s.authorizer.GetRevocationSet, func(set *identity.RevocationSet) error {
+		if err := file.prepare(); err != nil {
+			return err
+		}
+		return disk.WriteFileAtomic(file.fs, file.path, set.Encode())
 	})
 }
 
-func (n *Node) getRevocationsPath() string {
-	if n.store != nil {
-		return n.getPath(revocationSetFileName)
-	}
-	return n.getPeerDirectoryPath(revocationSetFileName)
+func (s *revocationStore) runWriter(ctx context.Context) {
+	s.writer.Run(ctx, func(err error) { s.logger.Warn("cannot save the revocations, and will retry", "error", err) })
 }
 
-func (n *Node) loadRevocations(path string, decode revocationDecoder) {
-	data, err := disk.ReadFile(n.config.FS, path)
+func (s *revocationStore) loadFile(file stateFile, decode revocationDecoder) {
+	data, err := file.read()
 	var set *identity.RevocationSet
 	if err == nil {
 		set, err = decode(data)
 	}
 	if err == nil {
-		_, err = n.authorizer.MergeRevocations(set)
+		_, err = s.authorizer.MergeRevocations(set)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.config.Logger.Warn("ignoring stored revocations; peers will supply them", "file", path, "error", err)
+		s.logger.Warn("ignoring stored revocations; peers will supply them", "file", file.path, "error", err)
 	}
 }
 
 // adoptRevocations merges data into this node's revocations, and starts to save any change.
-func (n *Node) adoptRevocations(data []byte, decode revocationDecoder) (received *identity.RevocationSet, isChanged bool, err error) {
+func (s *revocationStore) adoptRevocations(data []byte, decode revocationDecoder) (received *identity.RevocationSet, isChanged bool, err error) {
 	if received, err = decode(data); err != nil {
 		return nil, false, err
 	}
-	if isChanged, err = n.authorizer.MergeRevocations(received); isChanged && n.revocationWriter != nil {
-		n.revocationWriter.NotifyChange()
-		rpc.Signal(n.revocationsChanged)
+	if isChanged, err = s.authorizer.MergeRevocations(received); isChanged && s.writer != nil {
+		s.writer.NotifyChange()
+		rpc.Signal(s.changed)
 	}
 	return received, isChanged, err
-}
-
-// addRevocationPusher sends each change of the revocations to the nodes that are attached to relay. They are in no
-// routing table, so the fanout omits them. Pushes overlap, so that an unresponsive node does not delay the next change.
-func (n *Node) addRevocationPusher(relay *nat.Relay) {
-	n.revocationsChanged = make(chan struct{}, 1)
-	n.addWorker(func(ctx context.Context) {
-		var pushes sync.WaitGroup
-		defer pushes.Wait()
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-n.revocationsChanged:
-				pushes.Go(func() { n.exchangeRevocations(ctx, relay.ListAttached(n.endpoint.Self.ID, math.MaxInt)) })
-			}
-		}
-	})
-}
-
-func (n *Node) writeRevocations(set *identity.RevocationSet) error {
-	prepare := n.createPeerDirectory
-	if n.store != nil {
-		prepare = n.store.GetDiskError // Without its disk, the file would be written under the mount point.
-	}
-	if err := prepare(); err != nil {
-		return err
-	}
-	return disk.WriteFileAtomic(n.config.FS, n.getRevocationsPath(), set.Encode())
 }
 
 // GetRevocationSet returns the revocations that the node enforces.

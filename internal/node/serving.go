@@ -46,7 +46,7 @@ func (n *Node) openCache() (err error) {
 
 // removeDiskCache deletes the chunks that an earlier release cached, which the quota does not count.
 func (n *Node) removeDiskCache() error {
-	directory := chunkfile.NewDirectory(n.config.FS, n.getPath(cacheDirectoryName))
+	directory := chunkfile.NewDirectory(n.config.FS, n.config.getDataPath(cacheDirectoryName))
 	var files []chunkfile.File
 	err := directory.List(chunkfile.RootPart, func(file chunkfile.File) bool {
 		files = append(files, file)

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/server"
 	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // Names within the data directory. The store has its own.
@@ -20,19 +20,20 @@ const (
 	cacheDirectoryName = "cache"
 )
 
-// storageServices keep replicas. A client has only the authorizer.
+// storageServices keep replicas. A client has only the authorizer and the revocations.
 type storageServices struct {
-	authorizer       *identity.Authorizer
-	store            *store.Store
-	revocationWriter *disk.StateWriter[identity.RevocationSet]
-	revocationGate   *rpc.Gate
-	traffic          trafficState
+	authorizer         *identity.Authorizer
+	store              *store.Store
+	revocations        *revocationStore
+	revocationExchange *revocationExchange
+	traffic            trafficState
 }
 
 func (n *Node) createStorageServices() {
-	n.revocationGate = rpc.NewGate(maxRevocationBytes, identity.MaxUnpagedSetSize)
 	if disk.IsAvailable && n.store != nil {
-		rpc.Handle(n.endpoint, n.handleMergeRevocations)
+		rpc.Handle(n.endpoint, func(request *rpc.Request, message *wire.MergeRevocations) {
+			n.revocationExchange.handleMergeRevocations(n.ctx, request, message)
+		})
 		n.serveSurveys()
 		n.addWorker(n.rewriteDamagedReplicas)
 		n.startSpaceAnnouncer()
@@ -47,18 +48,17 @@ func (n *Node) getStoreConfig() server.StoreConfig {
 // RestartRequired is closed once a storage node has to be closed and started again to use its disk.
 func (n *Node) RestartRequired() <-chan struct{} { return n.store.ReopenRequired() }
 
-func (n *Node) getPath(name string) string { return filepath.Join(n.config.DataDirectory, name) }
-
 // openStorage opens what the node keeps on disk or, for a client, in memory, and returns its key.
 func (n *Node) openStorage() (key identity.KeyPair, err error) {
 	config := &n.config
 	n.authorizer = identity.NewAuthorizer(config.Network)
+	n.revocations = &revocationStore{authorizer: n.authorizer, logger: config.Logger}
 	if disk.IsAvailable && config.DataDirectory != "" {
 		if err := n.openTables(); err != nil {
 			return key, err
 		}
 	} else if config.PeerDirectory != "" {
-		n.openRevocations()
+		n.openRevocations(config.getPeerFile(revocationSetFileName))
 	}
 
 	switch {
@@ -67,7 +67,7 @@ func (n *Node) openStorage() (key identity.KeyPair, err error) {
 	case config.DataDirectory == "":
 		return identity.GenerateKeyPair(), nil
 	}
-	key, err = identity.LoadKeyPair(n.getPath(KeyFileName))
+	key, err = identity.LoadKeyPair(n.config.getDataPath(KeyFileName))
 	if !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
@@ -98,6 +98,6 @@ func (n *Node) openTables() (err error) {
 	if err := n.openProviders(budget); err != nil {
 		return err
 	}
-	n.openRevocations()
+	n.openRevocations(n.getDataFile(revocationSetFileName))
 	return n.createTrafficServices()
 }

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/manifest"
@@ -31,26 +29,22 @@ func (n *Node) createTakedowns() {
 	switch {
 	case n.store != nil:
 		config.SizeLimit = int(min(n.config.Quota/takedownQuotaRatio, takedown.MaxSetSize))
-		// Without its disk, the files would be written under the mount point.
-		config.Files = takedown.Files{FS: n.config.FS, Path: n.getPath(takedownsFileName), SegmentDirectory: n.getPath(takedownsDirectoryName), Prepare: n.store.GetDiskError}
+		file := n.getDataFile(takedownsFileName)
+		config.Files = takedown.Files{FS: file.fs, Path: file.path, SegmentDirectory: n.config.getDataPath(takedownsDirectoryName), Prepare: file.prepare}
 	case n.config.PeerDirectory != "":
-		config.Files = takedown.Files{FS: n.config.FS, Path: n.getPeerDirectoryPath(takedownsFileName), Prepare: n.createPeerDirectory}
+		file := n.config.getPeerFile(takedownsFileName)
+		config.Files = takedown.Files{FS: file.fs, Path: file.path, Prepare: file.prepare}
 	}
 	n.takedowns = takedown.NewService(config)
 	n.addWorker(n.takedowns.Run)
 }
 
-// getPeerDirectoryPath returns the path at which a client keeps the named file of its network.
-func (n *Node) getPeerDirectoryPath(name string) string {
-	return filepath.Join(n.config.PeerDirectory, fmt.Sprintf("%x-%s", n.config.Network.ID[:8], name))
-}
-
-func (n *Node) createPeerDirectory() error { return disk.MkdirAll(n.config.FS, n.config.PeerDirectory) }
-
 // observePong compares this node's signed statements with a peer's.
 func (n *Node) observePong(ctx context.Context, peer wire.Contact, pong *wire.Pong) {
 	n.takedowns.ObservePong(peer, pong)
-	n.compareRevocations(ctx, peer, pong)
+	if n.store != nil {
+		n.revocationExchange.compareRevocations(ctx, peer, pong)
+	}
 }
 
 // GetBlocked implements files.BlocklistSource.

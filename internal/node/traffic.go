@@ -42,7 +42,7 @@ func (n *Node) createTrafficServices() error {
 	if err := n.config.Traffic.Validate(); err != nil {
 		return err
 	}
-	data, err := disk.ReadFile(n.config.FS, n.getPath(trafficFileName))
+	data, err := disk.ReadFile(n.config.FS, n.config.getDataPath(trafficFileName))
 	if err == nil {
 		n.traffic.ledger, err = traffic.DecodeLedger(data)
 	}
@@ -135,7 +135,7 @@ func (n *Node) saveTraffic() error {
 	if err != nil || n.store.GetDiskError() != nil {
 		return err
 	}
-	path := n.getPath(trafficFileName)
+	path := n.config.getDataPath(trafficFileName)
 	padTo := func(size int) []byte { return append(data, bytes.Repeat([]byte(" "), max(size-len(data), 0))...) }
 	if err = disk.WriteFileAtomic(n.config.FS, path, padTo(trafficFileSize)); !disk.IsFull(err) {
 		return err

@@ -26,13 +26,13 @@ func (n *Node) createVoters() {
 		Endpoint: n.endpoint, Finder: n.finder, Network: n.config.Network, Authorizer: n.authorizer,
 		// Boot IDs and nonces must differ between two starts with the same Config.Seed.
 		Random: n.config.newRandom(fmt.Sprint("voters", n.config.Now().UnixNano())), Logger: n.config.Logger,
-		Statements: n.newStatementRules(), MergeRevocations: n.mergePeerRevocations,
+		Statements: n.newStatementRules(), MergeRevocations: n.revocationExchange.mergePeerRevocations,
 	}
 	if n.store != nil {
 		config.Storage = &voter.StorageConfig{
-			FS: n.config.FS, Path: n.getPath(voter.FileName), FoundingPermit: n.takeFoundingPermit(),
+			FS: n.config.FS, Path: n.config.getDataPath(voter.FileName), FoundingPermit: n.takeFoundingPermit(),
 			IsFounder: n.config.Founder, IsNewDirectory: n.store.IsNew(), ExpiryTimeout: n.config.VoterExpiry,
-			WasRolledBack: n.providers.HasLegacyChanges(n.getPath(ProvidersFileName)), CheckpointDirectory: n.config.CheckpointDirectory,
+			WasRolledBack: n.providers.HasLegacyChanges(n.config.getDataPath(ProvidersFileName)), CheckpointDirectory: n.config.CheckpointDirectory,
 			GetRole: n.getVoterRole, HasData: n.hasData, ListPositions: n.listKeyPositions,
 		}
 		n.addProblemSource(n.listVoterProblems)
@@ -119,6 +119,6 @@ func (n *Node) RepairNetwork(ctx context.Context, options voter.RepairOptions) (
 	if err != nil {
 		return voter.RepairReport{}, fmt.Errorf("list the nodes: %w", err)
 	}
-	n.exchangeRevocations(ctx, neighborhood.Closest)
+	n.revocationExchange.exchangeRevocations(ctx, neighborhood.Closest)
 	return n.voters.Repair(ctx, options)
 }
