@@ -7,8 +7,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/download"
@@ -28,12 +26,9 @@ type Node struct {
 	catalogServices
 	servingServices
 	carrierServices
-	downloader *download.Downloader
-	server     *server.Server
-	// localReads has an element for each read of StartFetch from the node's own disk or cache.
-	localReads chan struct{}
-	// localProgressTime is when any of those reads last got bytes.
-	localProgressTime atomic.Pointer[time.Time]
+	downloader  *download.Downloader
+	server      *server.Server
+	localReader *localReader
 
 	// isFirstRun means that no node has run with this node's key before.
 	isFirstRun bool
