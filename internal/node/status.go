@@ -91,7 +91,7 @@ func (n *Node) GetStatus() Status {
 		status.AcceptsChunks = n.store.AcceptsUploads()
 		status.Drained = n.store.IsDrained()
 		status.DiskSpace = n.store.GetDiskSpace()
-		status.Traffic = n.getTrafficStatus()
+		status.Traffic = n.traffic.getStatus()
 		status.Repair = n.repair.GetStats()
 		status.RepairReplyBytes = n.repairReplyBytes.Load()
 		status.CaughtUp = status.RelayCount > 0

@@ -26,7 +26,7 @@ type storageServices struct {
 	store              *store.Store
 	revocations        *revocationStore
 	revocationExchange *revocationExchange
-	traffic            trafficState
+	traffic            *trafficMeter
 }
 
 func (n *Node) createStorageServices() {
@@ -99,5 +99,5 @@ func (n *Node) openTables() (err error) {
 		return err
 	}
 	n.openRevocations(n.getDataFile(revocationSetFileName))
-	return n.createTrafficServices()
+	return n.createTrafficMeter()
 }

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/traffic"
+	"github.com/lumen-archive/lumen/internal/transport"
 )
 
 const (
@@ -22,8 +24,16 @@ const (
 	pacingInterval      = 5 * time.Second
 )
 
-// trafficState is that of a storage node.
-type trafficState struct {
+// trafficMeter keeps the traffic totals of a storage node across restarts, and applies its limits.
+type trafficMeter struct {
+	limits          traffic.Limits
+	configuredRates traffic.Rates
+	file            stateFile
+	now             func() time.Time
+	logger          *slog.Logger
+	// readCounters returns the totals since the node's start.
+	readCounters func() traffic.Totals
+
 	mutex  sync.Mutex // Guards the fields below.
 	ledger traffic.Ledger
 	rates  traffic.Rates
@@ -38,72 +48,79 @@ type TrafficStatus struct {
 	Rates               traffic.Rates
 }
 
-func (n *Node) createTrafficServices() error {
-	if err := n.config.Traffic.Validate(); err != nil {
+func (n *Node) createTrafficMeter() error {
+	config := &n.config
+	if err := config.Traffic.Validate(); err != nil {
 		return err
 	}
-	data, err := disk.ReadFile(n.config.FS, n.config.getDataPath(trafficFileName))
-	if err == nil {
-		n.traffic.ledger, err = traffic.DecodeLedger(data)
+	rates := traffic.Rates{Upload: config.UploadRate, Download: config.DownloadRate}
+	n.traffic = &trafficMeter{
+		limits: config.Traffic, configuredRates: rates, rates: rates, file: n.getDataFile(trafficFileName), now: config.Now, logger: config.Logger,
+		readCounters: func() traffic.Totals {
+			stats := n.endpoint.Transport.GetStats()
+			return traffic.Totals{
+				SentBytes: stats.SentBytes, ReceivedBytes: stats.ReceivedBytes,
+				ServedBytes: n.server.GetServedBytes(), RepairedBytes: n.repair.GetStats().CreatedBytes,
+			}
+		},
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.config.Logger.Warn("the traffic totals start again from 0", "file", trafficFileName, "error", err)
-	}
-	n.traffic.rates = n.getConfiguredRates()
-	n.addWorker(n.runTrafficSaver)
-	if n.config.Traffic.MonthlyBytes > 0 || len(n.config.Traffic.Schedule) > 0 {
-		n.addWorker(n.runTrafficPacer)
+	n.traffic.loadLedger()
+	n.addWorker(n.traffic.runSaver)
+	if config.Traffic.MonthlyBytes > 0 || len(config.Traffic.Schedule) > 0 {
+		n.addWorker(func(ctx context.Context) { n.traffic.runPacer(ctx, n.endpoint.Transport, n.store.SetPaused) })
 	}
 	return nil
 }
 
-func (n *Node) getConfiguredRates() traffic.Rates {
-	return traffic.Rates{Upload: n.config.UploadRate, Download: n.config.DownloadRate}
+// GetTrafficHistory returns a storage node's traffic by hour and by day. It does no I/O.
+func (n *Node) GetTrafficHistory() (history traffic.History) {
+	n.traffic.useLedger(func(ledger *traffic.Ledger) { history = ledger.GetHistory() })
+	return history
+}
+
+func (m *trafficMeter) loadLedger() {
+	data, err := m.file.read()
+	if err == nil {
+		m.ledger, err = traffic.DecodeLedger(data)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		m.logger.Warn("the traffic totals start again from 0", "file", trafficFileName, "error", err)
+	}
 }
 
 // useLedger calls use with the mutex held and the ledger up to date.
-func (n *Node) useLedger(use func(ledger *traffic.Ledger)) {
-	n.traffic.mutex.Lock()
-	defer n.traffic.mutex.Unlock()
-	stats := n.endpoint.Transport.GetStats()
-	n.traffic.ledger.Record(n.config.Now(), traffic.Totals{
-		SentBytes: stats.SentBytes, ReceivedBytes: stats.ReceivedBytes,
-		ServedBytes: n.server.GetServedBytes(), RepairedBytes: n.repair.GetStats().CreatedBytes,
-	})
-	use(&n.traffic.ledger)
+func (m *trafficMeter) useLedger(use func(ledger *traffic.Ledger)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.ledger.Record(m.now(), m.readCounters())
+	use(&m.ledger)
 }
 
-func (n *Node) getTrafficStatus() (status TrafficStatus) {
-	start, end := n.config.Traffic.GetPeriod(n.config.Now())
-	n.useLedger(func(ledger *traffic.Ledger) {
+func (m *trafficMeter) getStatus() (status TrafficStatus) {
+	start, end := m.limits.GetPeriod(m.now())
+	m.useLedger(func(ledger *traffic.Ledger) {
 		status = TrafficStatus{
 			Lifetime: ledger.GetLifetime(), PeriodBytes: ledger.SumTraffic(start, end), PeriodEnd: end,
-			Budget: n.config.Traffic.MonthlyBytes, Rates: n.traffic.rates,
+			Budget: m.limits.MonthlyBytes, Rates: m.rates,
 		}
 	})
 	return status
 }
 
-// GetTrafficHistory returns a storage node's traffic by hour and by day. It does no I/O.
-func (n *Node) GetTrafficHistory() (history traffic.History) {
-	n.useLedger(func(ledger *traffic.Ledger) { history = ledger.GetHistory() })
-	return history
-}
-
-// runTrafficPacer does no I/O, so a hung disk does not lift the limits.
-func (n *Node) runTrafficPacer(ctx context.Context) {
+// runPacer does no I/O, so a hung disk does not lift the limits.
+func (m *trafficMeter) runPacer(ctx context.Context, link *transport.Endpoint, setPaused func(bool)) {
 	for {
-		status := n.getTrafficStatus()
-		allowance := n.config.Traffic.GetAllowance(n.config.Now(), status.PeriodBytes)
+		status := m.getStatus()
+		allowance := m.limits.GetAllowance(m.now(), status.PeriodBytes)
 		// The budget does not slow the user's own downloads.
-		scheduled := traffic.Limits{Schedule: n.config.Traffic.Schedule}.GetAllowance(n.config.Now(), 0)
-		n.endpoint.Transport.DownloadCap.SetRate(scheduled.Restrict(n.getConfiguredRates()).Download)
-		n.store.SetPaused(allowance.IsBudgetLow)
-		if rates := allowance.Restrict(n.getConfiguredRates()); rates != status.Rates {
-			n.endpoint.Transport.SetRateLimits(rates.Upload, rates.Download)
-			n.traffic.mutex.Lock()
-			n.traffic.rates = rates
-			n.traffic.mutex.Unlock()
+		scheduled := traffic.Limits{Schedule: m.limits.Schedule}.GetAllowance(m.now(), 0)
+		link.DownloadCap.SetRate(scheduled.Restrict(m.configuredRates).Download)
+		setPaused(allowance.IsBudgetLow)
+		if rates := allowance.Restrict(m.configuredRates); rates != status.Rates {
+			link.SetRateLimits(rates.Upload, rates.Download)
+			m.mutex.Lock()
+			m.rates = rates
+			m.mutex.Unlock()
 		}
 		if !rpc.Sleep(ctx, pacingInterval) {
 			return
@@ -111,13 +128,13 @@ func (n *Node) runTrafficPacer(ctx context.Context) {
 	}
 }
 
-// runTrafficSaver saves at the start, which reserves the file's space, and also when ctx ends.
-func (n *Node) runTrafficSaver(ctx context.Context) {
+// runSaver saves at the start, which reserves the file's space, and also when ctx ends.
+func (m *trafficMeter) runSaver(ctx context.Context) {
 	hasFailed := false
 	save := func() {
-		err := n.saveTraffic()
+		err := m.saveLedger()
 		if err != nil && !hasFailed {
-			n.config.Logger.Warn("cannot save the traffic totals", "error", err)
+			m.logger.Warn("cannot save the traffic totals", "error", err)
 		}
 		hasFailed = err != nil
 	}
@@ -127,22 +144,20 @@ func (n *Node) runTrafficSaver(ctx context.Context) {
 	}
 }
 
-func (n *Node) saveTraffic() error {
+func (m *trafficMeter) saveLedger() error {
 	var data []byte
 	var err error
-	n.useLedger(func(ledger *traffic.Ledger) { data, err = ledger.Encode() })
-	// Without its disk, the file would be written under the mount point.
-	if err != nil || n.store.GetDiskError() != nil {
+	m.useLedger(func(ledger *traffic.Ledger) { data, err = ledger.Encode() })
+	if err != nil || m.file.prepare() != nil {
 		return err
 	}
-	path := n.config.getDataPath(trafficFileName)
 	padTo := func(size int) []byte { return append(data, bytes.Repeat([]byte(" "), max(size-len(data), 0))...) }
-	if err = disk.WriteFileAtomic(n.config.FS, path, padTo(trafficFileSize)); !disk.IsFull(err) {
+	if err = disk.WriteFileAtomic(m.file.fs, m.file.path, padTo(trafficFileSize)); !disk.IsFull(err) {
 		return err
 	}
-	info, statErr := n.config.FS.Stat(path)
+	info, statErr := m.file.fs.Stat(m.file.path)
 	if statErr != nil {
 		return err
 	}
-	return disk.OverwriteFile(n.config.FS, path, padTo(int(info.Size())))
+	return disk.OverwriteFile(m.file.fs, m.file.path, padTo(int(info.Size())))
 }
