@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"math"
 	"slices"
 	"time"
@@ -90,95 +91,117 @@ func (p *profile) setUplinkRate(rate int64) {
 	}
 }
 
-// startProfile advertises what an earlier run has measured, before the first handshake.
-func (n *Node) startProfile() {
-	var p profile
-	data, err := disk.ReadFile(n.config.FS, n.config.getDataPath(profileFileName))
+// profiler measures the profile of a storage node, and states it in the peer record.
+type profiler struct {
+	endpoint *rpc.Endpoint
+	file     stateFile
+	now      func() time.Time
+	logger   *slog.Logger
+	// These are Config.UploadRate and Config.AlwaysOn.
+	uploadRateLimit    int64
+	isDeclaredAlwaysOn bool
+}
+
+func (n *Node) startProfiler() {
+	r := &profiler{
+		endpoint: n.endpoint, file: n.getDataFile(profileFileName), now: n.config.Now, logger: n.config.Logger,
+		uploadRateLimit: n.config.UploadRate, isDeclaredAlwaysOn: n.config.AlwaysOn,
+	}
+	loaded := r.restoreProfile()
+	n.addWorker(func(ctx context.Context) { r.runProfile(ctx, loaded) })
+}
+
+// restoreProfile advertises what an earlier run has measured, before the first handshake.
+func (r *profiler) restoreProfile() (p profile) {
+	data, err := r.file.read()
 	if err == nil {
 		p, err = parseProfile(data)
 	}
 	if err == nil {
-		p.addTime(n.config.Now().Sub(p.UpdatedAt), false)
+		p.addTime(r.now().Sub(p.UpdatedAt), false)
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		n.config.Logger.Warn("cannot read the profile, so uplink and uptime are measured anew", "file", profileFileName, "error", err)
+		r.logger.Warn("cannot read the profile, so uplink and uptime are measured anew", "file", profileFileName, "error", err)
 	}
 	if p.UplinkRate > 0 {
-		n.endpoint.Transport.SetNominalRate(p.UplinkRate)
+		r.endpoint.Transport.SetNominalRate(p.UplinkRate)
 	}
-	n.advertiseProfile(p)
-	n.addWorker(func(ctx context.Context) { n.runProfile(ctx, p) })
+	r.advertiseProfile(p)
+	return p
 }
 
-func (n *Node) advertiseProfile(p profile) (isChanged bool) {
+func (r *profiler) advertiseProfile(p profile) (isChanged bool) {
 	rate := p.UplinkRate
-	if limit := n.config.UploadRate; limit > 0 {
+	if limit := r.uploadRateLimit; limit > 0 {
 		rate = min(cmp.Or(rate, limit), limit)
 	}
-	return n.endpoint.Self.UpdateRecord(func(record *identity.Record) {
+	return r.endpoint.Self.UpdateRecord(func(record *identity.Record) {
 		record.UplinkRate = wire.EncodeRate(float64(rate))
-		record.AlwaysOn = p.IsAlwaysOn || n.config.AlwaysOn
+		record.AlwaysOn = p.IsAlwaysOn || r.isDeclaredAlwaysOn
 	})
 }
 
-func (n *Node) runProfile(ctx context.Context, p profile) {
-	p.UpdatedAt = n.config.Now()
+func (r *profiler) runProfile(ctx context.Context, p profile) {
+	p.UpdatedAt = r.now()
 	savedAt, measuredAt := time.Now(), time.Now()
 	defer func() {
-		n.updateProfile(&p)
-		n.saveProfile(p)
+		r.updateProfile(&p)
+		r.saveProfile(p)
 	}()
 	for delay := time.Second / 2; rpc.Sleep(ctx, delay); delay = min(delay*3/2, profileInterval) {
 		// A failed measurement is repeated ever less often, since it may never succeed behind a policer.
 		isUnknown := p.UplinkRate == 0 && (delay < profileInterval || time.Since(measuredAt) > profileSaveInterval)
 		if isUnknown || time.Since(measuredAt) > uplinkMeasurementInterval {
-			n.measureUplink(ctx)
+			uplinkMeter{r.endpoint}.measureUplink(ctx)
 			measuredAt = time.Now()
 		}
-		n.updateProfile(&p)
-		if n.advertiseProfile(p) || time.Since(savedAt) > profileSaveInterval {
-			n.saveProfile(p)
+		r.updateProfile(&p)
+		if r.advertiseProfile(p) || time.Since(savedAt) > profileSaveInterval {
+			r.saveProfile(p)
 			savedAt = time.Now()
 		}
 	}
 }
 
-func (n *Node) updateProfile(p *profile) {
+func (r *profiler) updateProfile(p *profile) {
 	// Only the wall clock runs while the machine is suspended.
-	now := n.config.Now().Round(0)
+	now := r.now().Round(0)
 	elapsed := now.Sub(p.UpdatedAt)
 	p.addTime(elapsed, elapsed < 5*profileInterval)
 	p.UpdatedAt = now
-	p.setUplinkRate(n.endpoint.Transport.GetLoad().NominalRate)
+	p.setUplinkRate(r.endpoint.Transport.GetLoad().NominalRate)
 }
 
 // saveProfile tolerates a full disk: a lost profile is measured again.
-func (n *Node) saveProfile(p profile) {
-	if n.store.GetDiskError() != nil {
-		return // The file would be written under the mount point of a missing disk.
+func (r *profiler) saveProfile(p profile) {
+	if r.file.prepare() != nil {
+		return
 	}
 	p.Version = profileVersion
 	data, err := json.Marshal(p)
 	if err == nil {
-		err = disk.ReplaceFile(n.config.FS, n.config.getDataPath(profileFileName), disk.WriteOptions{Mode: 0o600, Sync: true}, data)
+		err = disk.ReplaceFile(r.file.fs, r.file.path, disk.WriteOptions{Mode: 0o600, Sync: true}, data)
 	}
 	if err != nil {
-		n.config.Logger.Debug("cannot save the profile", "error", err)
+		r.logger.Debug("cannot save the profile", "error", err)
 	}
 }
 
+// uplinkMeter sets the nominal rate of the transport.
+type uplinkMeter struct{ endpoint *rpc.Endpoint }
+
 // measureUplink takes the second highest rate towards a few peers, since one may lie and the others may
 // have slow downlinks. It only raises the nominal rate, which traffic lowers if it is too high.
-func (n *Node) measureUplink(ctx context.Context) {
-	if !n.endpoint.Throttle.Wait(ctx, 0) {
+func (m uplinkMeter) measureUplink(ctx context.Context) {
+	if !m.endpoint.Throttle.Wait(ctx, 0) {
 		return
 	}
-	peers := n.endpoint.Table.SampleContacts(4*measuredPeerCount, routing.Peer.IsLive)
+	peers := m.endpoint.Table.SampleContacts(4*measuredPeerCount, routing.Peer.IsLive)
 	// A fast downlink is likeliest beside a large disk or a fast uplink, so each chooses half of the peers.
 	slices.SortStableFunc(peers, func(a, b wire.Contact) int { return cmp.Compare(b.Weight, a.Weight) })
 	slices.SortStableFunc(peers[min(len(peers), measuredPeerCount/2):], func(a, b wire.Contact) int { return cmp.Compare(b.UplinkRate, a.UplinkRate) })
 	var rates []int64
 	for _, peer := range peers[:min(len(peers), measuredPeerCount)] {
-		if rate, err := n.measurePath(ctx, peer); err == nil {
+		if rate, err := m.measurePath(ctx, peer); err == nil {
 			rates = append(rates, rate)
 		}
 	}
@@ -186,17 +209,17 @@ func (n *Node) measureUplink(ctx context.Context) {
 		return
 	}
 	slices.Sort(rates)
-	if rate := rates[len(rates)-2]; rate > n.endpoint.Transport.GetLoad().NominalRate {
-		n.endpoint.Transport.SetNominalRate(rate)
+	if rate := rates[len(rates)-2]; rate > m.endpoint.Transport.GetLoad().NominalRate {
+		m.endpoint.Transport.SetNominalRate(rate)
 	}
 }
 
-func (n *Node) measurePath(ctx context.Context, peer wire.Contact) (int64, error) {
+func (m uplinkMeter) measurePath(ctx context.Context, peer wire.Contact) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, pathMeasurementTimeout)
 	defer cancel()
-	response, err := n.endpoint.Exchange(ctx, peer, wire.Encode(&wire.Ping{}), 0)
+	response, err := m.endpoint.Exchange(ctx, peer, wire.Encode(&wire.Ping{}), 0)
 	if err != nil {
 		return 0, err
 	}
-	return n.endpoint.Transport.MeasurePath(ctx, response.Session.Key)
+	return m.endpoint.Transport.MeasurePath(ctx, response.Session.Key)
 }

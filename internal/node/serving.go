@@ -68,7 +68,7 @@ func (n *Node) configureServing(serverConfig *server.Config) {
 		Cache: n.cache, CacheRecords: hotkey.NewRecords(config.newRandom("cache records")), DisableSpreading: config.Controls.DisableSpreading,
 	}
 	if disk.IsAvailable && n.store != nil {
-		n.startProfile()
+		n.startProfiler()
 	}
 	if disk.IsAvailable && n.isSpreading() && n.store != nil {
 		serverConfig.Spreader = hotkey.NewSpreader(hotkey.Config{

@@ -7,6 +7,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
 )
 
 const (
@@ -20,36 +21,38 @@ const (
 	joinerSampleSize = 256
 )
 
-// startSpaceAnnouncer states the store's space before the first handshake, and keeps it current.
-func (n *Node) startSpaceAnnouncer() {
-	n.announceSpace(n.store.DescribeSpace())
-	n.addWorker(n.runSpaceAnnouncer)
+// spaceAnnouncer keeps the store's space current in the peer record.
+type spaceAnnouncer struct {
+	store          *store.Store
+	self           *rpc.Self
+	table          *routing.Table
+	absenceTimeout time.Duration
 }
 
-func (n *Node) announceSpace(space identity.Space) (isChanged bool) {
+func (a spaceAnnouncer) announceSpace(space identity.Space) (isChanged bool) {
 	// A later record would void the handover of a drained node, and one that says full would outlast a canceled drain.
-	if n.store.GetUsage().Quota == 0 || n.store.IsDrained() {
+	if a.store.GetUsage().Quota == 0 || a.store.IsDrained() {
 		return false
 	}
-	return n.endpoint.Self.UpdateRecord(func(record *identity.Record) {
+	return a.self.UpdateRecord(func(record *identity.Record) {
 		if !space.IsCloseTo(record.Space) {
 			record.Space = space
 		}
 	})
 }
 
-func (n *Node) runSpaceAnnouncer(ctx context.Context) {
+func (a spaceAnnouncer) runAnnouncements(ctx context.Context) {
 	// Every repair that a loss makes necessary is due by then.
-	joinDeadline := time.Now().Add(n.config.Repair.WithDefaults().AbsenceTimeout)
+	joinDeadline := time.Now().Add(a.absenceTimeout)
 	for delay := time.Second / 4; rpc.Sleep(ctx, delay); delay = min(delay*3/2, spaceInterval) {
-		space := n.store.DescribeSpace()
-		if time.Now().Before(joinDeadline) && space.GetFreeRatio() >= emptyFreeRatio && isFilled(n.endpoint.Table) {
+		space := a.store.DescribeSpace()
+		if time.Now().Before(joinDeadline) && space.GetFreeRatio() >= emptyFreeRatio && isFilled(a.table) {
 			// The others have little room, so the repairs after a loss depend on the nodes that replace the lost ones.
-			n.store.ExtendReserve(time.Until(joinDeadline))
+			a.store.ExtendReserve(time.Until(joinDeadline))
 			joinDeadline = time.Time{}
 		}
-		if n.announceSpace(space) {
-			delay = max(time.Duration(n.endpoint.Table.CountEntries())*spaceIntervalPerNode, time.Second)
+		if a.announceSpace(space) {
+			delay = max(time.Duration(a.table.CountEntries())*spaceIntervalPerNode, time.Second)
 		}
 	}
 }

@@ -36,7 +36,9 @@ func (n *Node) createStorageServices() {
 		})
 		n.serveSurveys()
 		n.addWorker(n.rewriteDamagedReplicas)
-		n.startSpaceAnnouncer()
+		space := spaceAnnouncer{store: n.store, self: n.endpoint.Self, table: n.endpoint.Table, absenceTimeout: n.config.Repair.WithDefaults().AbsenceTimeout}
+		space.announceSpace(n.store.DescribeSpace()) // The first handshake has to state it.
+		n.addWorker(space.runAnnouncements)
 		n.addProblemSource(n.listStorageProblems)
 	}
 }
