@@ -9,6 +9,9 @@ import (
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
+// fetchStarter is the StartFetch method of a Node or a download.Downloader.
+type fetchStarter func(context.Context, download.Request) <-chan download.Result
+
 func (n *Node) createDownloader() {
 	n.downloader = download.NewDownloader(download.Config{
 		Endpoint: n.endpoint, Finder: n.finder, Random: n.config.newRandom("download"),
@@ -17,7 +20,9 @@ func (n *Node) createDownloader() {
 		ListRecordedReplicas: func(key chunk.Key) wire.Contacts { return n.server.ListReplicas(key) },
 	})
 	n.localReader = newLocalReader(n.downloader.StartFetch)
+	n.authorizations = &authorizationFinder{authorizer: n.authorizer, isNetworkOpen: n.config.Network.Open, startFetch: n.downloader.StartFetch}
 	if disk.IsAvailable && n.store != nil {
+		n.authorizations.findRecorded = n.records.FindAuthorization
 		n.localReader.salvage = n.store.Salvage
 	}
 	n.rememberDownlink()

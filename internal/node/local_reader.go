@@ -35,7 +35,7 @@ type localRead struct {
 
 // localReader serves fetches from the node's own disk or cache, and hedges a late one with the other holders.
 type localReader struct {
-	startRemoteFetch func(context.Context, download.Request) <-chan download.Result
+	startRemoteFetch fetchStarter
 	// salvage is called only after store.ErrCorrupt, so a client has none.
 	salvage func(chunk.Key) (chunkfile.Salvaged, error)
 	// slots has an element for each read in progress.
@@ -44,7 +44,7 @@ type localReader struct {
 	progressTime atomic.Pointer[time.Time]
 }
 
-func newLocalReader(startRemoteFetch func(context.Context, download.Request) <-chan download.Result) *localReader {
+func newLocalReader(startRemoteFetch fetchStarter) *localReader {
 	return &localReader{startRemoteFetch: startRemoteFetch, slots: make(chan struct{}, maxLocalReads)}
 }
 

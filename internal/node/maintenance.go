@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -33,7 +34,7 @@ func (n *Node) createMaintenance() {
 		Store:           n.store, Table: n.providers, Uploader: n.uploader, Records: n.records,
 		GetDenylistedBlocks: n.takedowns.GetDenylistedBlocks, GetAllDenylistedBlocks: n.takedowns.GetAllDenylistedBlocks,
 		GetUnpromisedBlocks: n.takedowns.GetPossiblyDenylistedBlocks,
-		LeaveSeats:          n.leaveSeats, FetchAuthorization: n.fetchAuthorization, IsAbandoned: n.isAbandoned, MarkSaved: n.markSaved,
+		LeaveSeats:          n.leaveSeats, FetchAuthorization: n.authorizations.fetchAuthorization, IsAbandoned: n.isAbandoned, MarkSaved: n.markSaved,
 		FS: config.FS, Directory: config.DataDirectory,
 	})
 	if disk.IsAvailable && n.store != nil {
@@ -41,6 +42,11 @@ func (n *Node) createMaintenance() {
 		n.addWorker(func(ctx context.Context) {
 			n.repair.RunTiering(rpc.WithReplyCounter(ctx, &n.repairReplyBytes), n.server.GetDemand())
 		})
+		rewriter := &replicaRewriter{
+			store: n.store, self: n.endpoint.Self, startFetch: n.downloader.StartFetch, authorizations: n.authorizations, repair: n.repair,
+			rate: cmp.Or(config.Repair.Rate, repair.DefaultRate), logger: config.Logger,
+		}
+		n.addWorker(rewriter.rewriteDamagedReplicas)
 		n.createRebuild()
 	}
 }

@@ -26,9 +26,10 @@ type Node struct {
 	catalogServices
 	servingServices
 	carrierServices
-	downloader  *download.Downloader
-	server      *server.Server
-	localReader *localReader
+	downloader     *download.Downloader
+	server         *server.Server
+	localReader    *localReader
+	authorizations *authorizationFinder
 
 	// isFirstRun means that no node has run with this node's key before.
 	isFirstRun bool

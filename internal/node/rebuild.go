@@ -2,12 +2,8 @@ package node
 
 import (
 	"context"
-	"sync/atomic"
 
-	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/rebuild"
 	"github.com/lumen-archive/lumen/internal/rpc"
 )
@@ -17,8 +13,8 @@ func (n *Node) createRebuild() {
 	n.rebuild = rebuild.New(n.config.Repair, rebuild.Dependencies{
 		Endpoint: n.endpoint, Finder: n.finder, Store: n.store, Repair: n.repair, Reader: n,
 		Random: n.config.newRandom("rebuild"), Logger: n.config.Logger,
-		IsBlockTakenDown: n.takedowns.IsBlockTakenDown, IsAuthentic: n.isAuthentic, FindRecordedAuthorization: n.records.FindAuthorization,
-		FetchShardMetadata: n.fetchShardMetadata, StoreChunk: n.storeRebuiltChunk,
+		IsBlockTakenDown: n.takedowns.IsBlockTakenDown, IsAuthentic: n.authorizations.isAuthentic, FindRecordedAuthorization: n.records.FindAuthorization,
+		FetchShardMetadata: n.authorizations.fetchShardMetadata, StoreChunk: n.storeRebuiltChunk,
 	})
 	if !n.config.Controls.DisableRebuild {
 		n.addWorker(func(ctx context.Context) {
@@ -39,22 +35,4 @@ func (n *Node) storeRebuiltChunk(ctx context.Context, data []byte, authorization
 		_ = n.markSaved(ctx, saved.Key, authorization) // The replicas do not depend on it.
 	}
 	return err
-}
-
-// fetchShardMetadata bypasses the node's own replica, whose reads report no block hashes.
-func (n *Node) fetchShardMetadata(ctx context.Context, shard parity.Ref) (hashes []byte, authorization identity.Authorization, err error) {
-	if !n.config.Network.Open {
-		if authorization, err = n.findAuthorization(ctx, shard.Key, shard.Size); err != nil {
-			return nil, nil, err
-		}
-	} else {
-		authorization = n.records.FindAuthorization(ctx, shard.Key)
-	}
-	var received atomic.Pointer[[]byte]
-	request := download.Request{Key: shard.Key, Size: shard.Size, Length: min(shard.Size, chunk.BlockSize)}
-	request.OnBlock = func(block download.Block) { received.Store(&block.Hashes) }
-	if err := (<-n.downloader.StartFetch(ctx, request)).Err; err != nil {
-		return nil, nil, err
-	}
-	return *received.Load(), authorization, nil
 }

@@ -35,7 +35,7 @@ func (n *Node) FindRecordedAuthorization(ctx context.Context, key chunk.Key) (id
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
 	return records.FetchAuthorization(ctx, n.endpoint, n.finder, key, func(group provider.Group) bool {
-		return n.isAuthentic(key, group.Authorization)
+		return n.authorizations.isAuthentic(key, group.Authorization)
 	}), context.Cause(ctx)
 }
 
@@ -48,7 +48,7 @@ func (n *Node) RestoreChunk(ctx context.Context, data []byte, authorization iden
 	switch isMarked, err := n.findMark(ctx, key); {
 	case err != nil:
 		return upload.Result{}, newVoterError(ctx, upload.Result{Key: key}, err)
-	case !isMarked || !n.isAuthentic(key, authorization):
+	case !isMarked || !n.authorizations.isAuthentic(key, authorization):
 		return upload.Result{}, &upload.RefusedError{Key: key, Cause: upload.CauseUnauthorized, Reason: "it was never saved with this authorization, so it needs a publisher key"}
 	}
 	return n.saveAsRepair(ctx, data, authorization)

@@ -35,7 +35,6 @@ func (n *Node) createStorageServices() {
 			n.revocationExchange.handleMergeRevocations(n.ctx, request, message)
 		})
 		n.serveSurveys()
-		n.addWorker(n.rewriteDamagedReplicas)
 		space := spaceAnnouncer{store: n.store, self: n.endpoint.Self, table: n.endpoint.Table, absenceTimeout: n.config.Repair.WithDefaults().AbsenceTimeout}
 		space.announceSpace(n.store.DescribeSpace()) // The first handshake has to state it.
 		n.addWorker(space.runAnnouncements)

@@ -22,7 +22,7 @@ func (n *Node) SurveyNetwork(ctx context.Context) (survey.Report, error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
 	s := survey.Survey{
-		Endpoint: n.endpoint, Finder: n.finder, CheckChunk: n.CheckChunk, FetchAuthorization: n.fetchAuthorization,
+		Endpoint: n.endpoint, Finder: n.finder, CheckChunk: n.CheckChunk, FetchAuthorization: n.authorizations.fetchAuthorization,
 		Random: n.newSampleRandom(),
 	}
 	return s.Run(ctx)

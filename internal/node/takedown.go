@@ -90,7 +90,7 @@ func (n *Node) FindActiveTakedowns(subject takedown.Hash) takedown.Active {
 
 // FetchAuthorization returns the verified authorization with which a holder stores a chunk.
 func (n *Node) FetchAuthorization(ctx context.Context, link manifest.Link) (identity.Authorization, error) {
-	return n.fetchAuthorization(ctx, link.CID.Key, link.Size)
+	return n.authorizations.fetchAuthorization(ctx, link.CID.Key, link.Size)
 }
 
 // PublishTakedowns gives statements, which may be none, to several nodes, and learns theirs. It
