@@ -5,12 +5,15 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"log/slog"
+	"path/filepath"
 	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/provider"
+	"github.com/lumen-archive/lumen/internal/store"
 )
 
 const (
@@ -27,41 +30,50 @@ func encodeBinding(id identity.NetworkID) []byte {
 	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
+// networkBinding ties a data directory, whose chunks are in store, to one network.
+type networkBinding struct {
+	networkID identity.NetworkID
+	fs        disk.FS
+	directory string
+	store     *store.Store
+	logger    *slog.Logger
+}
+
 // bindToNetwork refuses a data directory of another network, in which nobody could find its replicas.
-func (n *Node) bindToNetwork() error {
-	id, path := n.config.Network.ID, n.config.getDataPath(bindingFileName)
+func (b networkBinding) bindToNetwork() error {
+	id, path := b.networkID, filepath.Join(b.directory, bindingFileName)
 	// The first release wrote no binding. A damaged one is no better than none.
-	stored, _ := disk.ReadFile(n.config.FS, path)
+	stored, _ := disk.ReadFile(b.fs, path)
 	switch {
 	case bytes.Equal(stored, encodeBinding(id)):
 		return nil
 	case len(stored) > len(id) && bytes.Equal(stored, encodeBinding(identity.NetworkID(stored[1:]))):
-		return n.newForeignDirectoryError(fmt.Sprintf("network %x", stored[1:1+len(id)]))
-	case n.hasOnlyForeignSignatures():
-		return n.newForeignDirectoryError("another network, as the signatures in it show")
+		return b.newForeignDirectoryError(fmt.Sprintf("network %x", stored[1:1+len(id)]))
+	case b.hasOnlyForeignSignatures():
+		return b.newForeignDirectoryError("another network, as the signatures in it show")
 	}
-	if err := disk.WriteFileAtomic(n.config.FS, path, encodeBinding(id)); err != nil {
-		n.config.Logger.Warn("cannot record the network of the data directory until the next start", "error", err)
+	if err := disk.WriteFileAtomic(b.fs, path, encodeBinding(id)); err != nil {
+		b.logger.Warn("cannot record the network of the data directory until the next start", "error", err)
 	}
 	return nil
 }
 
-func (n *Node) newForeignDirectoryError(owner string) error {
+func (b networkBinding) newForeignDirectoryError(owner string) error {
 	return fmt.Errorf("the data directory %s belongs to %s, but the network file is of network %x: use that network's file, or an empty data directory",
-		n.config.DataDirectory, owner, n.config.Network.ID[:])
+		b.directory, owner, b.networkID[:])
 }
 
 // hasOnlyForeignSignatures reports whether the directory has signatures, and none for this network.
-func (n *Node) hasOnlyForeignSignatures() bool {
+func (b networkBinding) hasOnlyForeignSignatures() bool {
 	var validities []bool
-	for _, key := range n.store.ListKeys(chunk.Key{}, signatureSampleSize) {
-		if authorization, _ := n.store.ReadAuthorization(key); len(authorization) > 0 {
-			validities = append(validities, authorization.IsSignedFor(n.config.Network.ID, key))
+	for _, key := range b.store.ListKeys(chunk.Key{}, signatureSampleSize) {
+		if authorization, _ := b.store.ReadAuthorization(key); len(authorization) > 0 {
+			validities = append(validities, authorization.IsSignedFor(b.networkID, key))
 		}
 	}
-	receipts, _ := provider.SampleLegacyReceipts(n.config.FS, n.config.getDataPath(ProvidersFileName), signatureSampleSize) // An unreadable table proves nothing.
+	receipts, _ := provider.SampleLegacyReceipts(b.fs, filepath.Join(b.directory, ProvidersFileName), signatureSampleSize) // An unreadable table proves nothing.
 	for _, receipt := range receipts {
-		validities = append(validities, receipt.Verify(n.config.Network.ID) == nil)
+		validities = append(validities, receipt.Verify(b.networkID) == nil)
 	}
 	return len(validities) > 0 && !slices.Contains(validities, true)
 }

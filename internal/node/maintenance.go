@@ -10,6 +10,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/rebuild"
 	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/survey"
 	"github.com/lumen-archive/lumen/internal/upload"
 )
 
@@ -62,7 +63,11 @@ func (n *Node) reportCorrupt(key chunk.Key) {
 func (n *Node) CheckChunk(ctx context.Context, key chunk.Key) (repair.Health, error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	return n.classifyLoss(ctx, key, n.repair.CheckChunk)
+	health, err := n.repair.CheckChunk(ctx, key)
+	if err == nil {
+		health.IsLost, health.IsUnsaved = survey.LossCheck{Endpoint: n.endpoint, Finder: n.finder, FindMark: n.findMark}.ConfirmLoss(ctx, health)
+	}
+	return health, err
 }
 
 // RepairChunk brings key to 5 reachable holders now, and returns its health afterwards. It needs no

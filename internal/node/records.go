@@ -12,7 +12,6 @@ import (
 	"github.com/lumen-archive/lumen/internal/membership"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/records"
-	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/server"
 )
 
@@ -28,7 +27,6 @@ type recordServices struct {
 
 func (n *Node) openProviders(budget diskBudget) (err error) {
 	config := &n.config
-	absenceTimeout := config.Repair.WithDefaults().AbsenceTimeout
 	n.providers, err = provider.Open(provider.Config{
 		FS: config.FS, Directory: n.config.getDataPath(RecordsDirectoryName), CheckParent: n.store.GetDiskError,
 		// Other tables have the same records, so the chunks get the disk first.
@@ -38,10 +36,7 @@ func (n *Node) openProviders(budget diskBudget) (err error) {
 			return config.Network.Open || publisher != identity.PublicKey{} && !n.authorizer.IsRevoked(publisher)
 		},
 		OnWithdrawal: func(key chunk.Key) { n.repair.ReportWithdrawal(key) },
-		IsAbsent: func(holder provider.HolderTag) bool {
-			absence, _ := n.getHolderAbsence(holder)
-			return absence >= absenceTimeout
-		},
+		IsAbsent:     n.hasHolderDeparted,
 		GetReachability: func(holder provider.HolderTag) (isReachable, isProbed bool) {
 			absence, isProbed := n.getHolderAbsence(holder)
 			return isProbed && absence == 0, isProbed
@@ -57,6 +52,11 @@ func (n *Node) openProviders(budget diskBudget) (err error) {
 // getHolderAbsence binds n.repair late, because repair is created after the services that call it.
 func (n *Node) getHolderAbsence(holder provider.HolderTag) (time.Duration, bool) {
 	return n.repair.GetAbsence(holder)
+}
+
+func (n *Node) hasHolderDeparted(holder provider.HolderTag) bool {
+	absence, _ := n.getHolderAbsence(holder)
+	return absence >= n.config.Repair.WithDefaults().AbsenceTimeout
 }
 
 func (n *Node) createRecords() {
@@ -109,12 +109,4 @@ func (n *Node) addOwnRecords(authorization identity.Authorization, receipts []id
 	if err := n.providers.Add(provider.NewGroup(key, authorization, receipts...)); err != nil {
 		n.config.Logger.Debug("cannot store provider records", "key", key, "error", err)
 	}
-}
-
-// isRecordTableCaughtUp reports whether a directly reachable storage node has copied its neighbors' records.
-func (n *Node) isRecordTableCaughtUp() bool { return n.records.IsCaughtUp() }
-
-// countNeighborhood returns the number of live, directly reachable nodes, this one included, at most 20.
-func (n *Node) countNeighborhood() int {
-	return min(n.endpoint.Table.CountLive()+1, routing.NeighborhoodSize)
 }

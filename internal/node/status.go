@@ -96,8 +96,8 @@ func (n *Node) GetStatus() Status {
 		status.RepairReplyBytes = n.repairReplyBytes.Load()
 		status.CaughtUp = status.RelayCount > 0
 		if record.Address.IsValid() {
-			status.CaughtUp = n.isRecordTableCaughtUp()
-			status.MemberCount = n.countNeighborhood()
+			status.CaughtUp = n.records.IsCaughtUp()
+			status.MemberCount = min(status.PeerCount+1, routing.NeighborhoodSize)
 		}
 		status.CaughtUp = status.CaughtUp && n.voters.IsCaughtUp() && n.store.GetIndexError() == nil
 	}

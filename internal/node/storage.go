@@ -10,6 +10,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/server"
 	"github.com/lumen-archive/lumen/internal/store"
+	"github.com/lumen-archive/lumen/internal/survey"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -34,7 +35,11 @@ func (n *Node) createStorageServices() {
 		rpc.Handle(n.endpoint, func(request *rpc.Request, message *wire.MergeRevocations) {
 			n.revocationExchange.handleMergeRevocations(n.ctx, request, message)
 		})
-		n.serveSurveys()
+		surveys := &surveyResponder{
+			endpoint: n.endpoint, store: n.store, providers: n.providers, usage: survey.NewUsageServer(n.providers, n.records.GetCopiedRegion),
+			release: n.config.Release, isCaughtUp: n.records.IsCaughtUp, hasDeparted: n.hasHolderDeparted,
+		}
+		rpc.Handle(n.endpoint, surveys.handleDescribeNode)
 		space := spaceAnnouncer{store: n.store, self: n.endpoint.Self, table: n.endpoint.Table, absenceTimeout: n.config.Repair.WithDefaults().AbsenceTimeout}
 		space.announceSpace(n.store.DescribeSpace()) // The first handshake has to state it.
 		n.addWorker(space.runAnnouncements)
@@ -93,7 +98,8 @@ func (n *Node) openTables() (err error) {
 	}
 	n.closers = append(n.closers, n.store.Close)
 	config.FS = n.store.GuardMountPoint()
-	if err := n.bindToNetwork(); err != nil {
+	binding := networkBinding{networkID: config.Network.ID, fs: config.FS, directory: config.DataDirectory, store: n.store, logger: config.Logger}
+	if err := binding.bindToNetwork(); err != nil {
 		return err
 	}
 	if err := n.openProviders(budget); err != nil {

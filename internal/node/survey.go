@@ -10,9 +10,9 @@ import (
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/provider"
-	"github.com/lumen-archive/lumen/internal/repair"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/store"
 	"github.com/lumen-archive/lumen/internal/survey"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
@@ -23,7 +23,7 @@ func (n *Node) SurveyNetwork(ctx context.Context) (survey.Report, error) {
 	defer cancel()
 	s := survey.Survey{
 		Endpoint: n.endpoint, Finder: n.finder, CheckChunk: n.CheckChunk, FetchAuthorization: n.authorizations.fetchAuthorization,
-		Random: n.newSampleRandom(),
+		Random: n.config.newSampleRandom(),
 	}
 	return s.Run(ctx)
 }
@@ -32,33 +32,43 @@ func (n *Node) SurveyNetwork(ctx context.Context) (survey.Report, error) {
 func (n *Node) MeasureUsage(ctx context.Context, query survey.UsageQuery) (survey.Usage, error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	meter := survey.UsageMeter{Endpoint: n.endpoint, Finder: n.finder, FindAuthorization: n.FindRecordedAuthorization, Random: n.newSampleRandom()}
+	meter := survey.UsageMeter{Endpoint: n.endpoint, Finder: n.finder, FindAuthorization: n.FindRecordedAuthorization, Random: n.config.newSampleRandom()}
 	return meter.MeasureUsage(ctx, query)
 }
 
-func (n *Node) newSampleRandom() *rand.Rand {
-	return rand.New(rand.NewPCG(n.config.Seed, uint64(n.config.Now().UnixNano())))
+func (c *Config) newSampleRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(c.Seed, uint64(c.Now().UnixNano())))
 }
 
-func (n *Node) serveSurveys() {
-	usage := survey.NewUsageServer(n.providers, n.records.GetCopiedRegion)
-	rpc.Handle(n.endpoint, func(request *rpc.Request, message *wire.DescribeNode) {
-		if message.UsageRequest != nil {
-			usage.AnswerRequest(request, message.UsageRequest)
-		} else {
-			n.describeNode(request, message)
-		}
-	})
+// surveyResponder answers the surveys of other nodes.
+type surveyResponder struct {
+	endpoint  *rpc.Endpoint
+	store     *store.Store
+	providers *provider.Table
+	usage     *survey.UsageServer
+	release   string
+	// isCaughtUp reports whether providers has the records of its neighbors.
+	isCaughtUp func() bool
+	// hasDeparted reports whether a holder has been absent for the absence timeout.
+	hasDeparted func(provider.HolderTag) bool
 }
 
-func (n *Node) describeNode(request *rpc.Request, message *wire.DescribeNode) {
+func (r *surveyResponder) handleDescribeNode(request *rpc.Request, message *wire.DescribeNode) {
+	if message.UsageRequest != nil {
+		r.usage.AnswerRequest(request, message.UsageRequest)
+	} else {
+		r.describeNode(request, message)
+	}
+}
+
+func (r *surveyResponder) describeNode(request *rpc.Request, message *wire.DescribeNode) {
 	answer := &wire.DescribeNode{
-		Release: n.config.Release, UsedBytes: uint64(n.store.GetUsage().UsedBytes), FreeBytes: uint64(max(n.store.GetFreeBytes(wire.PriorityOptional), 0)),
+		Release: r.release, UsedBytes: uint64(r.store.GetUsage().UsedBytes), FreeBytes: uint64(max(r.store.GetFreeBytes(wire.PriorityOptional), 0)),
 	}
 	keyCount, position := min(int(message.KeyCount), wire.MaxDescribedKeys), max(message.Position, 1)
 	for _, keys := range []keyspace.Range{{First: position, Last: math.MaxUint64}, {Last: position - 1}} {
 		// An unreadable part of the table only makes the sample smaller.
-		_ = n.providers.Scan(keyspace.Set{keys}, func(entry *provider.IndexEntry) bool {
+		_ = r.providers.Scan(keyspace.Set{keys}, func(entry *provider.IndexEntry) bool {
 			if keyCount > 0 && len(entry.Holders) > 0 {
 				answer.Keys = append(answer.Keys, entry.Key)
 			}
@@ -67,31 +77,21 @@ func (n *Node) describeNode(request *rpc.Request, message *wire.DescribeNode) {
 		})
 	}
 	if message.Chunk != nil {
-		answer.IsKeeper, answer.DepartedHolders = n.isKeeper(*message.Chunk), n.listDepartedHolders(*message.Chunk)
+		answer.IsKeeper, answer.DepartedHolders = r.isKeeper(*message.Chunk), r.listDepartedHolders(*message.Chunk)
 	}
 	request.Reply(answer)
 }
 
 // isKeeper counts unresponsive nodes, so that it is false for a node that is close to key only within a partition.
-func (n *Node) isKeeper(key chunk.Key) bool {
+func (r *surveyResponder) isKeeper(key chunk.Key) bool {
 	target := identity.NodeID(key)
-	known := n.endpoint.Table.FindClosest(routing.Query{Target: target, Count: routing.NeighborhoodSize, IncludeUnresponsive: true})
-	isClose := len(known) < routing.NeighborhoodSize || routing.CompareDistance(target, n.endpoint.Self.ID, known[len(known)-1].ID) < 0
-	return isClose && n.isRecordTableCaughtUp() && n.providers.GetStatus().Err == nil
+	known := r.endpoint.Table.FindClosest(routing.Query{Target: target, Count: routing.NeighborhoodSize, IncludeUnresponsive: true})
+	isClose := len(known) < routing.NeighborhoodSize || routing.CompareDistance(target, r.endpoint.Self.ID, known[len(known)-1].ID) < 0
+	return isClose && r.isCaughtUp() && r.providers.GetStatus().Err == nil
 }
 
-func (n *Node) listDepartedHolders(key chunk.Key) []identity.PublicKey {
-	return slices.DeleteFunc(n.providers.GetIndex().FindHolders(key), func(holder identity.PublicKey) bool {
-		absence, _ := n.getHolderAbsence(provider.GetHolderTag(holder))
-		return absence < n.config.Repair.WithDefaults().AbsenceTimeout
+func (r *surveyResponder) listDepartedHolders(key chunk.Key) []identity.PublicKey {
+	return slices.DeleteFunc(r.providers.GetIndex().FindHolders(key), func(holder identity.PublicKey) bool {
+		return !r.hasDeparted(provider.GetHolderTag(holder))
 	})
-}
-
-// classifyLoss returns the result of check with Health.IsLost filled in.
-func (n *Node) classifyLoss(ctx context.Context, key chunk.Key, check func(context.Context, chunk.Key) (repair.Health, error)) (repair.Health, error) {
-	health, err := check(ctx, key)
-	if err == nil {
-		health.IsLost, health.IsUnsaved = survey.LossCheck{Endpoint: n.endpoint, Finder: n.finder, FindMark: n.findMark}.ConfirmLoss(ctx, health)
-	}
-	return health, err
 }

@@ -3,15 +3,9 @@ package node
 import (
 	"context"
 	"fmt"
-	"math"
-	"slices"
 
 	"github.com/lumen-archive/lumen/internal/chunk"
-	"github.com/lumen-archive/lumen/internal/identity"
-	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/membership"
-	"github.com/lumen-archive/lumen/internal/placement"
-	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/voter"
 )
@@ -29,11 +23,12 @@ func (n *Node) createVoters() {
 		Statements: n.newStatementRules(), MergeRevocations: n.revocationExchange.mergePeerRevocations,
 	}
 	if n.store != nil {
+		inventory := keyInventory{store: n.store, providers: n.providers, isNetworkOpen: n.config.Network.Open}
 		config.Storage = &voter.StorageConfig{
 			FS: n.config.FS, Path: n.config.getDataPath(voter.FileName), FoundingPermit: n.takeFoundingPermit(),
 			IsFounder: n.config.Founder, IsNewDirectory: n.store.IsNew(), ExpiryTimeout: n.config.VoterExpiry,
 			WasRolledBack: n.providers.HasLegacyChanges(n.config.getDataPath(ProvidersFileName)), CheckpointDirectory: n.config.CheckpointDirectory,
-			GetRole: n.getVoterRole, HasData: n.hasData, ListPositions: n.listKeyPositions,
+			GetRole: n.getVoterRole, HasData: inventory.hasData, ListPositions: inventory.listKeyPositions,
 		}
 		n.addProblemSource(n.listVoterProblems)
 	}
@@ -54,32 +49,6 @@ func (n *Node) getVoterRole() voter.Role {
 		return voter.RoleEligible
 	}
 	return voter.RoleUndetermined
-}
-
-func (n *Node) hasData() bool {
-	isLoading := n.store.GetIndexError() != nil || !n.providers.IsLoaded()
-	return isLoading || n.store.GetUsage().ChunkCount > 0 || n.providers.CountRecords() > 0
-}
-
-// listKeyPositions returns the positions of the node's chunks and provider records that query selects.
-func (n *Node) listKeyPositions(query voter.InventoryQuery) (positions []uint64, err error) {
-	if err := n.store.GetIndexError(); err != nil {
-		return nil, err
-	}
-	remaining, limit := keyspace.Range{First: query.Start, Last: math.MaxUint64}, query.Limit
-	acceptsAnyRecord := !query.OmitsUnauthorized || n.config.Network.Open
-	err = n.providers.Scan(keyspace.Set{remaining}, func(entry *provider.IndexEntry) bool {
-		isCredible := acceptsAnyRecord || entry.Publisher != identity.PublicKey{} || len(entry.Holders) >= placement.ReplicaCount
-		if len(entry.Holders) > 0 && isCredible {
-			positions = append(positions, keyspace.GetPosition(entry.Key))
-		}
-		return len(positions) < limit
-	})
-	for _, key := range n.store.ListKeys(remaining.GetFirstKey(), limit) {
-		positions = append(positions, keyspace.GetPosition(key))
-	}
-	slices.Sort(positions)
-	return positions[:min(limit, len(positions))], err
 }
 
 func (n *Node) listVoterProblems() (problems []Problem) {
