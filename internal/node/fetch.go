@@ -15,8 +15,9 @@ type fetchStarter func(context.Context, download.Request) <-chan download.Result
 func (n *Node) createDownloader() {
 	n.downloader = download.NewDownloader(download.Config{
 		Endpoint: n.endpoint, Finder: n.finder, Random: n.config.newRandom("download"),
-		Controls: n.config.Controls.Download,
-		OnChunk:  n.cacheChunk, ConfirmAbsence: n.confirmAbsence,
+		Controls:             n.config.Controls.Download,
+		OnChunk:              func(key chunk.Key, data []byte, isHot bool) { n.cacher.cacheChunk(key, data, isHot) },
+		ConfirmAbsence:       n.confirmAbsence,
 		ListRecordedReplicas: func(key chunk.Key) wire.Contacts { return n.server.ListReplicas(key) },
 	})
 	n.localReader = newLocalReader(n.downloader.StartFetch)

@@ -12,12 +12,14 @@ import (
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/survey"
 	"github.com/lumen-archive/lumen/internal/upload"
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 // replicaServices create and maintain replicas.
 type replicaServices struct {
 	uploader *upload.Uploader
 	repair   *repair.Service
+	evidence saveEvidence
 	rebuild  *rebuild.Service
 
 	repairReplyBytes atomic.Int64
@@ -29,13 +31,19 @@ func (n *Node) createMaintenance() {
 	n.uploader = upload.NewUploader(n.endpoint, n.finder, upload.Controls{
 		DisableSpillover: config.Controls.DisableSpillover, DisableForwarding: config.Controls.DisableForwarding,
 	})
+	n.evidence = saveEvidence{
+		voters: n.voters, authorizer: n.authorizer, bindContext: n.bindContext, logger: config.Logger,
+		confirmReplica: func(ctx context.Context, key chunk.Key, candidate wire.Contact) error {
+			return n.repair.ConfirmReplica(ctx, key, candidate)
+		},
+	}
 	n.repair = repair.New(config.Repair, repair.Dependencies{
 		Endpoint: n.endpoint, Finder: n.finder, Random: config.newRandom("repair"), Logger: config.Logger,
 		ConfirmTakedown: n.takedowns.ConfirmTakedown,
 		Store:           n.store, Table: n.providers, Uploader: n.uploader, Records: n.records,
 		GetDenylistedBlocks: n.takedowns.GetDenylistedBlocks, GetAllDenylistedBlocks: n.takedowns.GetAllDenylistedBlocks,
 		GetUnpromisedBlocks: n.takedowns.GetPossiblyDenylistedBlocks,
-		LeaveSeats:          n.leaveSeats, FetchAuthorization: n.authorizations.fetchAuthorization, IsAbandoned: n.isAbandoned, MarkSaved: n.markSaved,
+		LeaveSeats:          n.leaveSeats, FetchAuthorization: n.authorizations.fetchAuthorization, IsAbandoned: n.evidence.isAbandoned, MarkSaved: n.evidence.markSaved,
 		FS: config.FS, Directory: config.DataDirectory,
 	})
 	if disk.IsAvailable && n.store != nil {

@@ -32,7 +32,7 @@ func (n *Node) GetRebuildStats() rebuild.Stats { return n.rebuild.GetStats() }
 func (n *Node) storeRebuiltChunk(ctx context.Context, data []byte, authorization identity.Authorization) error {
 	saved, err := n.saveAsRepair(ctx, data, authorization)
 	if err == nil {
-		_ = n.markSaved(ctx, saved.Key, authorization) // The replicas do not depend on it.
+		_ = n.evidence.markSaved(ctx, saved.Key, authorization) // The replicas do not depend on it.
 	}
 	return err
 }

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/cache"
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/chunkfile"
 	"github.com/lumen-archive/lumen/internal/disk"
 	"github.com/lumen-archive/lumen/internal/hotkey"
@@ -25,8 +27,7 @@ const (
 type servingServices struct {
 	cache     *cache.Cache
 	announcer *hotkey.Announcer
-	// cacheGate bounds the chunks that wait to be cached.
-	cacheGate *rpc.Gate
+	cacher    *chunkCacher
 }
 
 // openCache follows openStorage.
@@ -62,7 +63,12 @@ func (n *Node) removeDiskCache() error {
 func (n *Node) configureServing(serverConfig *server.Config) {
 	config := &n.config
 	n.announcer = hotkey.NewAnnouncer(n.endpoint, n.finder, n.downloader, config.newRandom("announcer"))
-	n.cacheGate = rpc.NewGate(maxPendingCacheBytes, maxPendingCacheBytes)
+	n.cacher = &chunkCacher{
+		cache: n.cache, self: n.endpoint.Self, isSpreading: config.isSpreading(), announce: n.announcer.Announce,
+		findChunk: func(key chunk.Key) (server.ChunkReader, int) { return n.server.FindChunk(key) },
+		startTask: func(run func(context.Context)) { n.workers.Go(func() { run(n.ctx) }) },
+		gate:      rpc.NewGate(maxPendingCacheBytes, maxPendingCacheBytes),
+	}
 	serverConfig.ReadConfig = server.ReadConfig{
 		Takedowns: n.takedowns, PredictHolders: n.finder.PredictHolders,
 		Cache: n.cache, CacheRecords: hotkey.NewRecords(config.newRandom("cache records")), DisableSpreading: config.Controls.DisableSpreading,
@@ -70,7 +76,7 @@ func (n *Node) configureServing(serverConfig *server.Config) {
 	if disk.IsAvailable && n.store != nil {
 		n.startProfiler()
 	}
-	if disk.IsAvailable && n.isSpreading() && n.store != nil {
+	if disk.IsAvailable && config.isSpreading() && n.store != nil {
 		serverConfig.Spreader = hotkey.NewSpreader(hotkey.Config{
 			Endpoint: n.endpoint, Authorizer: n.authorizer, Announcer: n.announcer, Records: serverConfig.CacheRecords,
 			Cache: n.cache, Store: n.store, Downloader: n.downloader,

@@ -48,7 +48,7 @@ func (n *Node) createStorageServices() {
 }
 
 func (n *Node) getStoreConfig() server.StoreConfig {
-	return server.StoreConfig{Store: n.store, IsSaved: n.isSaved, AdmitsRewriter: n.repair.AdmitsRewriter}
+	return server.StoreConfig{Store: n.store, IsSaved: n.evidence.isSaved, AdmitsRewriter: n.repair.AdmitsRewriter}
 }
 
 // RestartRequired is closed once a storage node has to be closed and started again to use its disk.
