@@ -27,12 +27,11 @@ func (n *Node) createCarriers() {
 	n.carrierAdvertiser = &nat.CarrierAdvertiser{Endpoint: n.endpoint, Server: n.config.Carriers}
 	n.carrierAdvertiser.Start()
 	n.addWorker(n.carrierAdvertiser.Run)
-	n.addProblemSource(n.listCarrierProblems)
+	n.addProblemSource(func() []Problem { return listCarrierProblems(n.config.Carriers.GetStatus()) })
 	n.config.Carriers.Serve(n.endpoint.Transport)
 }
 
-func (n *Node) listCarrierProblems() (problems []Problem) {
-	status := n.config.Carriers.GetStatus()
+func listCarrierProblems(status carrier.Status) (problems []Problem) {
 	for _, listener := range []carrier.ListenerStatus{status.TCP, status.HTTPS} {
 		if listener.Error != nil {
 			message := fmt.Sprintf("readers without UDP cannot connect to TCP port %d: %v; free or permit the port, and restart", listener.Address.Port(), listener.Error)

@@ -101,9 +101,6 @@ func (n *Node) CancelDrain(ctx context.Context) error {
 	return n.repair.CancelDrain(ctx)
 }
 
-// isDrained is true from the start of a drain to 0 until it fails or is canceled. It does no I/O.
-func (n *Node) isDrained() bool { return n.repair.IsLeaving() }
-
 // CheckSpace returns an *upload.RefusedError if the network has no room for size more bytes of content.
 func (n *Node) CheckSpace(ctx context.Context, size int64) error {
 	ctx, cancel := n.bindContext(ctx)

@@ -55,24 +55,24 @@ func (n *Node) createMembership() {
 		IsIdle: n.downloader.IsIdle, OnPong: n.observePong, Random: config.newRandom("membership"), Logger: config.Logger,
 	})
 	n.addWorker(n.membership.Run)
-	n.addProblemSource(n.listNetworkProblems)
+	n.addProblemSource(func() []Problem { return listNetworkProblems(n.endpoint, n.membership, config.Conn) })
 }
 
-func (n *Node) listNetworkProblems() (problems []Problem) {
+func listNetworkProblems(endpoint *rpc.Endpoint, service *membership.Service, conn udp.Conn) (problems []Problem) {
 	addProblem := func(code, format string, arguments ...any) {
 		problems = append(problems, Problem{Code: code, Message: fmt.Sprintf(format, arguments...)})
 	}
-	state := n.membership.GetAddressState()
-	if state.Lost.IsValid() && !n.endpoint.UsesCarriers() {
+	state := service.GetAddressState()
+	if state.Lost.IsValid() && !endpoint.UsesCarriers() {
 		addProblem("address_unreachable", "peers cannot reach this node at %v, so it uses relays; check the firewall and the router's UDP port forward", state.Lost)
 	}
-	if mtu := n.membership.GetInterfaceMTU(); mtu > 0 && mtu < udp.MinUnfragmentedMTU {
+	if mtu := service.GetInterfaceMTU(); mtu > 0 && mtu < udp.MinUnfragmentedMTU {
 		addProblem("small_mtu", "the network interface has an MTU of %d, so packets are fragmented, which some routers and peers do not allow; raise it to at least %d", mtu, udp.MinUnfragmentedMTU)
 	}
-	if conn, isOnHost := n.config.Conn.(udp.HostConn); isOnHost {
+	if hostConn, isOnHost := conn.(udp.HostConn); isOnHost {
 		// Links lose a few percent, so rarer overflows cost nothing.
-		buffer := conn.GetBufferStats()
-		if buffer.Size < udp.BufferSize && 100*buffer.DropCount > n.endpoint.Transport.GetStats().ReceivedPackets {
+		buffer := hostConn.GetBufferStats()
+		if buffer.Size < udp.BufferSize && 100*buffer.DropCount > endpoint.Transport.GetStats().ReceivedPackets {
 			addProblem("socket_buffer_overflow", "the system limits the UDP receive buffer to %d bytes, and %d packets did not fit; run `sysctl -w net.core.rmem_max=%d` and restart", buffer.Size, buffer.DropCount, udp.BufferSize)
 		}
 	}

@@ -74,7 +74,7 @@ func (n *Node) createRecords() {
 		Random:             config.newRandom("records"), Logger: config.Logger,
 	})
 	n.addWorker(n.records.Run)
-	n.addProblemSource(n.listRecordProblems)
+	n.addProblemSource(func() []Problem { return listRecordProblems(n.providers.GetStatus().Err) })
 }
 
 func (n *Node) areVotersReachable(ctx context.Context) bool {
@@ -82,8 +82,7 @@ func (n *Node) areVotersReachable(ctx context.Context) bool {
 	return err == nil && unresponsiveCount == 0
 }
 
-func (n *Node) listRecordProblems() []Problem {
-	err := n.providers.GetStatus().Err
+func listRecordProblems(err error) []Problem {
 	if err == nil {
 		return nil
 	}

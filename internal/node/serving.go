@@ -35,7 +35,7 @@ func (n *Node) openCache() (err error) {
 	maxBytes := n.config.CacheSize
 	if disk.IsAvailable && n.store != nil {
 		maxBytes = min(maxBytes, maxNodeCacheBytes)
-		if err := n.removeDiskCache(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := removeDiskCache(&n.config); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			n.config.Logger.Warn("cannot delete the disk cache of an earlier release", "error", err)
 		}
 	}
@@ -46,8 +46,8 @@ func (n *Node) openCache() (err error) {
 }
 
 // removeDiskCache deletes the chunks that an earlier release cached, which the quota does not count.
-func (n *Node) removeDiskCache() error {
-	directory := chunkfile.NewDirectory(n.config.FS, n.config.getDataPath(cacheDirectoryName))
+func removeDiskCache(config *Config) error {
+	directory := chunkfile.NewDirectory(config.FS, config.getDataPath(cacheDirectoryName))
 	var files []chunkfile.File
 	err := directory.List(chunkfile.RootPart, func(file chunkfile.File) bool {
 		files = append(files, file)

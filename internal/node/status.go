@@ -74,7 +74,7 @@ func (n *Node) GetStatus() Status {
 		Joined: n.membership.IsJoined(), PeerCount: n.endpoint.Table.CountLive(), OutdatedPeerCount: n.endpoint.Table.CountOutdated(),
 		ServedBytes: n.server.GetServedBytes(), Load: n.endpoint.Transport.GetLoad(), Transport: n.endpoint.Transport.GetStats(),
 	}
-	status.UsesCarriers, status.DialedCarriers = n.endpoint.UsesCarriers(), n.getDialedCarriers()
+	status.UsesCarriers, status.DialedCarriers = n.endpoint.UsesCarriers(), getDialedCarriers(n.endpoint, n.config.Fallback)
 	status.RequestCount, status.RejectionCount = n.endpoint.GetCounts()
 	_, status.CacheBytes = n.cache.GetUsage()
 	status.CacheRecordCount = n.server.CacheRecords.Count()

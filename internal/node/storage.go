@@ -43,7 +43,7 @@ func (n *Node) createStorageServices() {
 		space := spaceAnnouncer{store: n.store, self: n.endpoint.Self, table: n.endpoint.Table, absenceTimeout: n.config.Repair.WithDefaults().AbsenceTimeout}
 		space.announceSpace(n.store.DescribeSpace()) // The first handshake has to state it.
 		n.addWorker(space.runAnnouncements)
-		n.addProblemSource(n.listStorageProblems)
+		n.addProblemSource(func() []Problem { return listStorageProblems(n.store, n.endpoint.Self) })
 	}
 }
 

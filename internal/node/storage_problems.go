@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/disk"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/store"
 )
 
@@ -21,11 +22,11 @@ func (p Problem) IsCritical() bool {
 	return slices.Contains([]string{problemStorageUnavailable, problemStorageUnwritable, problemDuplicateIdentity, "provider_table_failing"}, p.Code)
 }
 
-func (n *Node) listStorageProblems() (problems []Problem) {
+func listStorageProblems(replicas *store.Store, self *rpc.Self) (problems []Problem) {
 	addProblem := func(code, format string, arguments ...any) {
 		problems = append(problems, Problem{Code: code, Message: fmt.Sprintf(format, arguments...)})
 	}
-	switch readErr, writeErr := n.store.GetDiskError(), n.store.GetDiskWriteError(); {
+	switch readErr, writeErr := replicas.GetDiskError(), replicas.GetDiskWriteError(); {
 	case readErr != nil:
 		addProblem(problemStorageUnavailable, "Check that the disk is connected and mounted: %v", readErr)
 	case errors.Is(writeErr, store.ErrDiskFull):
@@ -35,20 +36,20 @@ func (n *Node) listStorageProblems() (problems []Problem) {
 	case writeErr != nil:
 		addProblem(problemStorageUnwritable, "Writes fail: %v", writeErr)
 	}
-	if n.store.GetIndexError() != nil {
-		addProblem("storage_indexing", "The node is listing its chunk files. Until that ends by itself, it serves the %d that it has found, and accepts none.", n.store.GetUsage().ChunkCount)
+	if replicas.GetIndexError() != nil {
+		addProblem("storage_indexing", "The node is listing its chunk files. Until that ends by itself, it serves the %d that it has found, and accepts none.", replicas.GetUsage().ChunkCount)
 	}
-	if duplicate, _ := n.endpoint.Self.GetDuplicate(time.Now()); duplicate.IsConfirmed {
+	if duplicate, _ := self.GetDuplicate(time.Now()); duplicate.IsConfirmed {
 		location := "behind NAT"
 		if duplicate.Address.IsValid() {
 			location = "at " + duplicate.Address.String()
 		}
 		addProblem(problemDuplicateIdentity, "Another process %s runs a copy of this data directory, with the same node key. Stop one of them; until then neither signs for chunks.", location)
 	}
-	if n.store.IsPaused() {
+	if replicas.IsPaused() {
 		addProblem("traffic_budget_low", "The traffic budget is nearly spent for this part of the month. The node serves at a lower rate, and accepts chunks again as budget accrues.")
 	}
-	if count := n.store.GetUsage().DamagedCount; count > 0 {
+	if count := replicas.GetUsage().DamagedCount; count > 0 {
 		addProblem("damaged_replicas", "Damaged replicas: %d. They are rewritten once other holders supply their blocks. Check the disk.", count)
 	}
 	return problems

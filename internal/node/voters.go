@@ -30,7 +30,7 @@ func (n *Node) createVoters() {
 			WasRolledBack: n.providers.HasLegacyChanges(n.config.getDataPath(ProvidersFileName)), CheckpointDirectory: n.config.CheckpointDirectory,
 			GetRole: n.getVoterRole, HasData: inventory.hasData, ListPositions: inventory.listKeyPositions,
 		}
-		n.addProblemSource(n.listVoterProblems)
+		n.addProblemSource(func() []Problem { return listVoterProblems(n.voters) })
 	}
 	n.voters = voter.New(config)
 	n.addWorker(n.voters.Run)
@@ -43,7 +43,7 @@ func (n *Node) getVoterRole() voter.Role {
 		return voter.RoleDuplicate
 	case n.membership.GetReachability() == membership.ReachabilityNAT:
 		return voter.RoleIneligible
-	case n.isDrained():
+	case n.repair.IsLeaving():
 		return voter.RoleDraining
 	case record.Address.IsValid():
 		return voter.RoleEligible
@@ -51,8 +51,8 @@ func (n *Node) getVoterRole() voter.Role {
 	return voter.RoleUndetermined
 }
 
-func (n *Node) listVoterProblems() (problems []Problem) {
-	for _, problem := range n.voters.ListProblems() {
+func listVoterProblems(voters *voter.Service) (problems []Problem) {
+	for _, problem := range voters.ListProblems() {
 		problems = append(problems, Problem{Code: "voters_" + problem.Condition.String(), Message: problem.Message})
 	}
 	return problems
