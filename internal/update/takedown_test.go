@@ -20,12 +20,12 @@ func TestTakedownEncodesAGroupOnceForAllEditions(t *testing.T) {
 			editions = append(editions, must(putOnto(a, client, map[string]string{fmt.Sprint("new", index): "content"}, lumen.PutOptions{})).CID)
 		}
 		var savedKeys sync.Map
-		faulty.beforeSave = func(data []byte) error {
+		faulty.beforeSave.Set(func(data []byte) error {
 			if _, isRepeated := savedKeys.LoadOrStore(chunk.Sum(data), nil); isRepeated && !parity.HasListHeader(data) {
 				t.Errorf("a chunk of %d bytes was saved again", len(data))
 			}
 			return nil
-		}
+		})
 		plan := must(client.PlanTakedown(t.Context(), a.CID, "a"))
 		must(client.FindAffectedEntries(t.Context(), plan))
 		must(0, client.TakeDown(t.Context(), plan, must(lumen.IssueModerator(a.Network, a.Root, "moderator"))))

@@ -23,6 +23,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
+	"github.com/lumen-archive/lumen/internal/files/filestest"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
 	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/upload"
@@ -70,8 +71,8 @@ func requireLatest(a *archivetest.Archive, client *archivetest.Client, expected 
 // faultyBackend calls its hooks, if they are set, before the operations that they are named after.
 type faultyBackend struct {
 	backend.Backend
-	beforeSave  func(data []byte) error
-	beforeWrite func() error
+	beforeSave  filestest.Hook[func(data []byte) error]
+	beforeWrite filestest.Hook[func() error]
 	fetchCount  atomic.Int64
 }
 
@@ -81,8 +82,8 @@ func (b *faultyBackend) StartFetch(ctx context.Context, request download.Request
 }
 
 func (b *faultyBackend) SaveChunk(ctx context.Context, data []byte, publisher *lumen.Publisher) (upload.Result, error) {
-	if b.beforeSave != nil {
-		if err := b.beforeSave(data); err != nil {
+	if beforeSave := b.beforeSave.Get(); beforeSave != nil {
+		if err := beforeSave(data); err != nil {
 			return upload.Result{}, err
 		}
 	}
@@ -90,8 +91,8 @@ func (b *faultyBackend) SaveChunk(ctx context.Context, data []byte, publisher *l
 }
 
 func (b *faultyBackend) WriteCatalogEntry(ctx context.Context, write catalog.Write) error {
-	if b.beforeWrite != nil {
-		if err := b.beforeWrite(); err != nil {
+	if beforeWrite := b.beforeWrite.Get(); beforeWrite != nil {
+		if err := beforeWrite(); err != nil {
 			return err
 		}
 	}
@@ -109,7 +110,7 @@ func TestUpdateChangesPaths(t *testing.T) {
 		contents := map[string]string{"README": "1", "café/a": "2", "café/b/c": "3", "old": "4"}
 		must(putOnto(a, client, contents, lumen.PutOptions{Metadata: map[string]string{"title": "T", "date": "1921", "license": "CC0"}}))
 
-		faulty.beforeSave = func([]byte) error { return errors.New("a chunk was sent") }
+		faulty.beforeSave.Set(func([]byte) error { return errors.New("a chunk was sent") })
 		for _, test := range []struct {
 			contents map[string]string
 			options  lumen.PutOptions
@@ -143,7 +144,8 @@ func TestUpdateChangesPaths(t *testing.T) {
 		added := map[string]string{"a": "5", "b": "file", "new/d": ""}
 		options := lumen.PutOptions{Onto: "café", Remove: []string{"b", "/old"}, Metadata: map[string]string{"date": "1922", "license": ""}, DryRun: true}
 		preview := must(putOnto(a, client, added, options))
-		faulty.beforeSave, options.DryRun, options.ReceiptDirectory = nil, false, t.TempDir()
+		faulty.beforeSave.Set(nil)
+		options.DryRun, options.ReceiptDirectory = false, t.TempDir()
 		result := must(putOnto(a, client, added, options))
 		if changes := result.Update; result.CID != preview.CID || *changes != *preview.Update || changes.AddedCount != 2 || changes.ReplacedCount != 2 || changes.RemovedCount != 2 {
 			t.Errorf("result %+v with %+v, preview %+v; expected equal ones, with 2 changes of each kind", result, changes, preview)
@@ -188,13 +190,13 @@ func TestConcurrentUpdatesLoseNoFile(t *testing.T) {
 		// One writer stalls between its reservation and its entry, while another publishes a higher edition.
 		slow, faulty := newFaultyClient(a)
 		other := a.NewClient()
-		faulty.beforeWrite = sync.OnceValue(func() error {
+		faulty.beforeWrite.Set(sync.OnceValue(func() error {
 			_, err := putOnto(a, other, map[string]string{"fast": "1"}, lumen.PutOptions{})
 			return err
-		})
+		}))
 		must(putOnto(a, slow, map[string]string{"slow": "2"}, lumen.PutOptions{}))
 
-		faulty.beforeWrite = func() error { return lumen.ErrTimeout }
+		faulty.beforeWrite.Set(func() error { return lumen.ErrTimeout })
 		if _, err := putOnto(a, slow, map[string]string{"interrupted": "3"}, lumen.PutOptions{}); !errors.Is(err, lumen.ErrTimeout) {
 			t.Fatalf("the interrupted update returned %v", err)
 		}
@@ -211,17 +213,17 @@ func TestUpdateKeepsParity(t *testing.T) {
 		a.RevokePublisher()
 		a.Publisher = must(lumen.IssuePublisher(a.Network, a.Root, "test"))
 
-		faulty.beforeSave = func(data []byte) error {
+		faulty.beforeSave.Set(func(data []byte) error {
 			if parity.HasListHeader(data) {
 				return &upload.RefusedError{Cause: upload.CauseFull}
 			}
 			return nil
-		}
+		})
 		added := map[string]string{"new": "content"}
 		if _, err := putOnto(a, client, added, lumen.PutOptions{}); !errors.Is(err, lumen.ErrRefused) || must(client.ResolveName(t.Context(), "test", "site")).CID != a.CID {
 			t.Fatalf("without space for its lists, the update returned %v; expected a refusal, and no edition", err)
 		}
-		faulty.beforeSave = nil
+		faulty.beforeSave.Set(nil)
 		if result := must(putOnto(a, client, added, lumen.PutOptions{})); result.ParityErr != nil || !result.Update.IsBaseRevoked {
 			t.Fatalf("result %+v with %+v; expected parity, and a revoked base", result, result.Update)
 		}
