@@ -111,10 +111,9 @@ func (s *Service) ReadPage(ctx context.Context, request PageRequest) (Page, erro
 	}
 	page := Page{Cursor: listed.Cursor, IsLast: listed.IsDone}
 	matches, revocations := request.newMatcher(), s.Authorizer.GetRevocationSet()
-	for _, data := range listed.Statements {
-		decoded, err := s.verifier.decodeStatement(data)
+	for decoded, data := range s.verifier.listValidStatements(listed.Statements) {
 		switch {
-		case err != nil || !matches(&decoded):
+		case !matches(decoded):
 		case decoded.isEntry():
 			decoded.applyRevocations(revocations)
 			page.Entries = append(page.Entries, decoded.Entry)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -241,8 +242,12 @@ func newVerifier(network *identity.Network) verifier {
 	return verifier{certificates: identity.NewCertificateVerifier(network), isOpen: network.Open}
 }
 
+func (v verifier) needsSignature(s *statement) bool {
+	return s.magic != magicLost && (len(s.authorization) > 0 || !v.isOpen)
+}
+
 func (v verifier) verifySignature(s *statement) error {
-	if s.magic == magicLost || len(s.authorization) == 0 && v.isOpen {
+	if !v.needsSignature(s) {
 		return nil
 	}
 	return v.certificates.Verify(deriveSignedKey(s.payload), s.authorization)
@@ -254,4 +259,28 @@ func (v verifier) decodeStatement(data []byte) (statement, error) {
 		err = v.verifySignature(&s)
 	}
 	return s, err
+}
+
+// listValidStatements yields the result of decodeStatement for those of encoded that have no error, with their bytes.
+func (v verifier) listValidStatements(encoded [][]byte) iter.Seq2[*statement, []byte] {
+	return func(yield func(*statement, []byte) bool) {
+		decoded, isValid := make([]statement, len(encoded)), make([]bool, len(encoded))
+		signedKeys, signedIndexes := make([]identity.AuthorizedKey, 0, len(encoded)), make([]int, 0, len(encoded))
+		for index, data := range encoded {
+			s, err := parseStatement(data)
+			decoded[index], isValid[index] = s, err == nil
+			if err == nil && v.needsSignature(&s) {
+				signedKeys = append(signedKeys, identity.AuthorizedKey{Key: deriveSignedKey(s.payload), Authorization: s.authorization})
+				signedIndexes = append(signedIndexes, index)
+			}
+		}
+		for index, err := range v.certificates.VerifyPublishers(signedKeys) {
+			isValid[signedIndexes[index]] = err == nil
+		}
+		for index, data := range encoded {
+			if isValid[index] && !yield(&decoded[index], data) {
+				return
+			}
+		}
+	}
 }

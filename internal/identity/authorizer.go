@@ -54,6 +54,12 @@ func (a *Authorizer) Verify(key chunk.Key, authorization Authorization) error {
 
 // VerifyPublisher is Verify for a statement that needs a publisher's key in an open network too.
 func (a *Authorizer) VerifyPublisher(key chunk.Key, authorization Authorization) error {
+	return a.verifyPublisherWith(AuthorizedKey{key, authorization}, authorization.GetPublisher().verify)
+}
+
+// verifyPublisherWith takes the verify function of authorized.Authorization.GetPublisher().
+func (a *Authorizer) verifyPublisherWith(authorized AuthorizedKey, verify verifyFunc) error {
+	key, authorization := authorized.Key, authorized.Authorization
 	switch {
 	case len(authorization) > MaxAuthorizationSize:
 		return fmt.Errorf("%w: authorization of %d bytes exceeds %d", ErrUnauthorized, len(authorization), MaxAuthorizationSize)
@@ -68,7 +74,7 @@ func (a *Authorizer) VerifyPublisher(key chunk.Key, authorization Authorization)
 	if err := a.checkCertificate(parsed); err != nil {
 		return err
 	}
-	if !parsed.getKey().verify(authorizationPurpose, a.network.ID, key[:], signature) {
+	if !verify(authorizationPurpose, a.network.ID, key[:], signature) {
 		return fmt.Errorf("%w: publisher %q did not sign chunk %s", ErrUnauthorized, parsed.getName(), key)
 	}
 	if a.IsRevoked(parsed.getKey()) {
