@@ -15,6 +15,10 @@ const (
 	// alertCount peers hear of each node's new problem. In a large network a sixteenth of the nodes check a
 	// shard in one probeInterval, so two such steps reach 99%, and gossip reaches the others.
 	alertCount = 10
+	// conditionHedgeDelay is how long a check or the gossip waits for one peer before it asks others.
+	conditionHedgeDelay = 2 * time.Second
+	// maxGossipAttempts reach a running peer with a probability of 99% after the loss of 40% of the nodes.
+	maxGossipAttempts = 5
 )
 
 // conditionState is what a storage node knows of a shard's quorums. It takes a problem only from a voter or
@@ -159,7 +163,7 @@ func (m *member) startChecks(isPeriodic bool, selector int) {
 	}
 }
 
-// checkCondition takes the condition from one voter, and probes all if that one does not answer.
+// checkCondition takes the condition from one voter, and probes all if that one does not answer within conditionHedgeDelay.
 func (s *shard) checkCondition(t *task, selector int) {
 	s.isProblemSuspected = false
 	s.nextCheckTime = s.now + probeInterval/2
@@ -168,7 +172,8 @@ func (s *shard) checkCondition(t *task, selector int) {
 		return
 	}
 	question := &round{targets: []peer{voters[selector%len(voters)]}}
-	if !s.runRound(t, question) || len(question.answers) > 0 {
+	question.start(&s.replica)
+	if !t.waitUntil(s.now+conditionHedgeDelay, question.isDecided) || question.isObsolete() || len(question.answers) > 0 {
 		return
 	}
 	// A known problem explains an unresponsive voter, and the others must not get the probes of all nodes.

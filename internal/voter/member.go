@@ -63,11 +63,11 @@ type member struct {
 	// changeTime is when a list or the profile last changed. Retries back off from it.
 	changeTime time.Duration
 	// leaveCount is the number of calls of leaveSeats in progress.
-	leaveCount       int
-	isCaughtUp       bool
-	founding         foundingState
-	maintaining      *task
-	nextExchangeTime time.Duration
+	leaveCount             int
+	isCaughtUp             bool
+	founding               foundingState
+	maintaining, gossiping *task
+	nextExchangeTime       time.Duration
 	// isTurnPending means that a call of requestTurn is in progress.
 	isTurnPending bool
 	// alertTargets get this node's alerts until nextAlertSampleTime.
@@ -153,7 +153,7 @@ func (m *member) startMaintenance(due tick) {
 			return
 		}
 		if needsGossip {
-			m.exchangeLists(m.sampleGossipPeers())
+			m.startGossip()
 		}
 		selector := m.random.Int()
 		m.startChecks(due.isPeriodic, selector)
@@ -216,15 +216,38 @@ func (m *member) lacksList() bool {
 	return slices.ContainsFunc(m.shards, func(s *shard) bool { return s.list == noList })
 }
 
-// exchangeLists does nothing within listHedgeDelay of the last exchange, which may still be in progress.
-func (m *member) exchangeLists(targets []peer) {
+// exchangeLists returns one of the rounds, which share their calls. It does nothing and returns nil within
+// listHedgeDelay of the last exchange, which may still be in progress.
+func (m *member) exchangeLists(targets []peer) (started *round) {
 	if m.now < m.nextExchangeTime || len(targets) == 0 {
-		return
+		return nil
 	}
 	m.nextExchangeTime = m.now + listHedgeDelay
 	for _, s := range m.shards {
-		s.exchangeLists(targets)
+		started = s.exchangeLists(targets)
 	}
+	return started
+}
+
+// startGossip exchanges the lists and conditions with a random peer, and with others until one answers.
+// A node behind NAT gets no alert, and after a mass loss many peers in its routing table are gone.
+func (m *member) startGossip() {
+	latest := m.exchangeLists(m.sampleGossipPeers())
+	if latest == nil {
+		return
+	}
+	if m.gossiping != nil {
+		m.gossiping.isCanceled = true
+	}
+	m.gossiping = m.startTask(func(t *task) {
+		isAnswered := func() bool { return latest == nil || len(latest.answers) > 0 }
+		for range maxGossipAttempts - 1 {
+			if !t.waitUntil(m.now+conditionHedgeDelay, isAnswered) || isAnswered() {
+				return
+			}
+			latest = m.exchangeLists(m.sampleGossipPeers())
+		}
+	})
 }
 
 // leaveSeats returns the number of shards that still need this node at deadline.

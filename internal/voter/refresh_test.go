@@ -1,10 +1,17 @@
 package voter
 
 import (
+	"flag"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/wire"
+)
+
+var (
+	reportSeedCount = flag.Int("report-seeds", 4, "number of runs of TestEveryNodeReportsALostQuorumAfterAMassLoss")
+	reportHostCount = flag.Int("report-nodes", 200, "number of nodes of TestEveryNodeReportsALostQuorumAfterAMassLoss")
 )
 
 func TestClientWithAnotherListCausesNoProbeOfAllVoters(t *testing.T) {
@@ -71,6 +78,57 @@ func TestAlertsReachTheNodesThatCheckOtherShards(t *testing.T) {
 	c.advanceTime(2 * time.Minute)
 	if unaware := c.listHosts(func(h *host) bool { return h.isRunning() && h.getShard().getCondition() != ConditionNoWriteQuorum }); len(unaware) > 0 {
 		t.Errorf("%d nodes report no problem 2 minutes after the loss of all voters", len(unaware))
+	}
+}
+
+// thinPeriodicChecks undoes 15 of 16 checks that no report has caused, since a node takes the shards in turn.
+func (c *checker) thinPeriodicChecks() {
+	previous := make(map[*host]conditionState)
+	c.afterEvent = func(h *host) {
+		state := h.getShard()
+		before, exists := previous[h]
+		if exists && state.checking != before.checking && !before.isProblemSuspected && c.random.IntN(ShardCount) > 0 {
+			state.checking.isCanceled = true
+			state.nextCheckTime = before.nextCheckTime
+		}
+		previous[h] = state.conditionState
+	}
+}
+
+// measureReportDelay stops all voters and 30% of the other nodes, and returns the time until the rest report that.
+// 30% are behind NAT and get no alert, and the stopped nodes stay in the routing tables.
+func measureReportDelay(seed uint64, hostCount int) time.Duration {
+	c := newChecker(seed, hostCount, QuorumSize)
+	defer c.stopAll()
+	c.timeouts = []time.Duration{callTimeout}
+	c.startHosts(c.hosts[:seatCount], true)
+	others := c.hosts[seatCount:]
+	for index, h := range others {
+		h.role, h.isBehindNAT = RoleIneligible, index%10 < 3
+		c.schedule(time.Duration(c.random.Int64N(int64(probeInterval))), func() { c.startHost(h, false) })
+	}
+	c.advanceTime(3 * probeInterval)
+	c.thinPeriodicChecks()
+	lost := slices.Concat(c.hosts[:seatCount], shuffleCopy(c.random, others)[:3*len(others)/10])
+	for _, h := range lost {
+		h.hasStaleRoutes = true
+		c.stopHost(h)
+	}
+	startTime := c.now
+	isUnaware := func(h *host) bool { return h.isRunning() && h.getShard().getCondition() != ConditionNoWriteQuorum }
+	for slices.ContainsFunc(c.hosts, isUnaware) {
+		c.advanceTime(time.Second)
+	}
+	return c.now - startTime
+}
+
+// F505
+func TestEveryNodeReportsALostQuorumAfterAMassLoss(t *testing.T) {
+	for seed := range uint64(*reportSeedCount) {
+		delay := measureReportDelay(seed, *reportHostCount)
+		if t.Logf("seed %d: %v", seed, delay); delay > 2*time.Minute {
+			t.Errorf("seed %d: the last node reports the loss after %v, expected at most 2m", seed, delay)
+		}
 	}
 }
 

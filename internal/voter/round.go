@@ -192,15 +192,17 @@ func (r *replica) writeList(t *task) bool {
 }
 
 // exchangeLists merges the lists of this node and of each target, in the background.
-func (r *replica) exchangeLists(targets []peer) {
-	r.notifyPeers(targets, wire.ShardRequest{})
+func (r *replica) exchangeLists(targets []peer) *round {
+	return r.notifyPeers(targets, wire.ShardRequest{})
 }
 
 // notifyPeers sends request to each target, and awaits no answer.
-func (r *replica) notifyPeers(targets []peer, request wire.ShardRequest) {
+func (r *replica) notifyPeers(targets []peer, request wire.ShardRequest) *round {
+	notification := &round{targets: targets, request: request, acceptsAnyList: true}
 	if len(targets) > 0 {
-		(&round{targets: targets, request: request, acceptsAnyList: true}).start(r)
+		notification.start(r)
 	}
+	return notification
 }
 
 func (r *round) start(owner *replica) {

@@ -83,6 +83,8 @@ type host struct {
 	// ignoresStatements makes the host's processes act as those of the release before statements.
 	ignoresStatements          bool
 	isolatedUntil, pausedUntil time.Duration
+	// isBehindNAT keeps the host out of the samples of peers. hasStaleRoutes keeps it in them while it is stopped.
+	isBehindNAT, hasStaleRoutes bool
 }
 
 // process is one run of a storage node, a client or a repair. It implements environment.
@@ -378,7 +380,7 @@ func (p *process) isShortOfNATEntries() bool { return p.random.IntN(2) == 0 }
 
 func (p *process) samplePeers(count int, accept func(peer) bool) (peers []peer) {
 	for _, h := range shuffleCopy(p.random, p.simulator.hosts) {
-		if len(peers) < count && h.Key != p.key && (h.isRunning() || h.isOldBuild) && p.knowsHost(h) && accept(h.peer) {
+		if len(peers) < count && h.Key != p.key && (h.isRunning() || h.isOldBuild || h.hasStaleRoutes) && !h.isBehindNAT && p.knowsHost(h) && accept(h.peer) {
 			peers = append(peers, h.peer)
 		}
 	}
