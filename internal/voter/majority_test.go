@@ -1,8 +1,10 @@
 package voter
 
 import (
+	"flag"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -93,6 +95,56 @@ func TestCatalogSurvivesThreeLossesOfThirtyPercent(t *testing.T) {
 			}
 		})
 	}
+}
+
+var measuresLosses = flag.Bool("losses", false, "run TestMeasureIndependentLosses")
+
+// runIndependentLosses stops each node with a probability of 30%, three times. It returns the number of the loss
+// that ended the catalog and that of the one that ended the uploads, or 0.
+func runIndependentLosses(t *testing.T, seed uint64) (catalogLoss, uploadLoss int) {
+	c := newChecker(seed, 4*seatCount, QuorumSize)
+	defer c.stopAll()
+	c.startHosts(c.hosts[:seatCount], true)
+	c.startHosts(c.hosts[seatCount:], false)
+	c.advanceTime(5 * time.Minute)
+	c.setExpiryTimeout(defaultExpiryTimeout)
+	m := newCatalogModel(c)
+	for loss := 1; loss <= 3 && uploadLoss == 0; loss++ {
+		voting := c.mergeAllLists().listNodes(seat.isVoting)
+		c.stopHosts(c.listHosts(func(*host) bool { return c.random.Float64() < 0.3 }))
+		remainingCount := len(c.listHosts(func(h *host) bool { return h.isRunning() && containsKey(voting, h.Key) }))
+		c.advanceTime(16 * time.Minute)
+		if !m.waitUntilAvailable("writes") {
+			uploadLoss = loss
+		}
+		if catalogLoss == 0 && !m.waitUntilCatalogAvailable() {
+			catalogLoss = loss
+			if t.Logf("seed %d, loss %d: %d of %d voters remain", seed, loss, remainingCount, len(voting)); 2*remainingCount > len(voting) {
+				t.Errorf("seed %d: the catalog is unavailable with a majority", seed)
+			}
+		}
+	}
+	if c.failure != nil {
+		t.Error(c.failure)
+	}
+	return catalogLoss, uploadLoss
+}
+
+func TestMeasureIndependentLosses(t *testing.T) {
+	if !*measuresLosses {
+		t.Skip("needs -losses")
+	}
+	var countsMutex sync.Mutex
+	var catalogCounts, uploadCounts [4]int
+	runSeeds(t, func(seed uint64) error {
+		catalogLoss, uploadLoss := runIndependentLosses(t, seed)
+		countsMutex.Lock()
+		defer countsMutex.Unlock()
+		catalogCounts[catalogLoss]++
+		uploadCounts[uploadLoss]++
+		return nil
+	})
+	t.Logf("runs that survived, and that ended at each loss: catalog %v, uploads %v", catalogCounts, uploadCounts)
 }
 
 // runRetirementsOnBothSides splits 11 voters from 9 and the spare nodes, and then splits the 11.
