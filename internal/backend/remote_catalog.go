@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/control"
@@ -45,6 +43,12 @@ const (
 	maxRemoteBlocklistAge = 30 * time.Second
 )
 
+type catalogWriteArguments struct {
+	catalog.Write
+	// ReadsLastEdition makes the argument of Write.OnLastEdition the result.
+	ReadsLastEdition bool
+}
+
 type takedownArguments struct {
 	Subject    takedown.Hash
 	Statements []takedown.Signed
@@ -75,8 +79,12 @@ func addCatalogHandlers(local *node.Node, handlers map[string]control.Handler) m
 		methodCatalogReserve: control.NewHandler(func(ctx context.Context, reservation, _ []byte) (catalog.Grant, error) {
 			return local.ReserveEdition(ctx, reservation)
 		}),
-		methodCatalogWrite: control.NewHandler(func(ctx context.Context, write catalog.Write, _ []byte) (any, error) {
-			return nil, local.WriteCatalogEntry(ctx, write)
+		methodCatalogWrite: control.NewHandler(func(ctx context.Context, arguments catalogWriteArguments, _ []byte) (lastEdition uint64, _ error) {
+			if arguments.ReadsLastEdition {
+				arguments.OnLastEdition = func(edition uint64) { lastEdition = edition }
+			}
+			err := local.WriteCatalogEntry(ctx, arguments.Write)
+			return lastEdition, err
 		}),
 		methodFindMark: control.NewHandler(func(ctx context.Context, key chunk.Key, _ []byte) (bool, error) {
 			return local.FindMark(ctx, key)
@@ -158,23 +166,11 @@ func (b Remote) WriteCatalogEntry(ctx context.Context, write catalog.Write) erro
 			return err
 		}
 	}
-	calls, ctx := errgroup.WithContext(ctx)
-	if write.OnStatementStored != nil && write.Statement != nil {
-		statementWrite := catalog.Write{Statement: write.Statement}
-		write.Statement = nil
-		calls.Go(func() error {
-			_, err := callCatalog[any](ctx, b, methodCatalogWrite, statementWrite)
-			if err == nil {
-				write.OnStatementStored()
-			}
-			return err
-		})
+	lastEdition, err := callCatalog[uint64](ctx, b, methodCatalogWrite, catalogWriteArguments{Write: write, ReadsLastEdition: write.OnLastEdition != nil})
+	if lastEdition > 0 && write.OnLastEdition != nil {
+		write.OnLastEdition(lastEdition)
 	}
-	calls.Go(func() error {
-		_, err := callCatalog[any](ctx, b, methodCatalogWrite, write)
-		return err
-	})
-	return calls.Wait()
+	return err
 }
 
 func (b Remote) PublishTakedowns(ctx context.Context, subject takedown.Hash, statements []takedown.Signed) (takedown.Active, error) {

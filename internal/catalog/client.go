@@ -41,8 +41,8 @@ type Write struct {
 	Authorization identity.Authorization
 	// WaitUntilReady, if set, is called once before either is sent. Its error ends the write.
 	WaitUntilReady func() error `json:"-"`
-	// OnStatementStored, if set, is called once a quorum has Statement, and runs while Chunk is being saved.
-	OnStatementStored func() `json:"-"`
+	// OnLastEdition, if set, gets the name's highest edition number, which is read once a quorum has Statement.
+	OnLastEdition func(lastEdition uint64) `json:"-"`
 }
 
 // Client reads and writes the catalog. It is safe for concurrent use.

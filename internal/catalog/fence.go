@@ -40,11 +40,7 @@ func (c Client) raiseFence(ctx context.Context, publisher *identity.Publisher, e
 // isFenced takes an entry that a quorum has stored. If it returns false, each update with a higher number derives
 // from entry or from a later edition.
 func (c Client) isFenced(ctx context.Context, entry Entry) (bool, error) {
-	head, err := c.readHead(ctx, HeadRequest{Publisher: entry.Publisher, Name: entry.Name})
-	if err != nil || head.LastEdition == entry.Edition { // An update reserves its number before it reads its base.
-		return false, err
-	}
 	fence := getFence(entry, entry.Edition)
-	head, err = c.readHead(ctx, HeadRequest{Publisher: fence.Publisher, Name: fence.Name, MayBeNew: true})
+	head, err := c.readHead(ctx, HeadRequest{Publisher: fence.Publisher, Name: fence.Name, MayBeNew: true})
 	return head.LastEdition >= fence.Edition, err
 }

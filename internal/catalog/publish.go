@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/download"
@@ -166,19 +165,36 @@ func (c Client) reserveEdition(ctx context.Context, publisher *identity.Publishe
 
 // writeEdition is writeEntry for the statement of entry. It returns errEditionConflict if an update may hide that.
 func (c Client) writeEdition(ctx context.Context, p Publication, entry Entry, statement []byte, waitUntilReady func() error) error {
-	write, err := c.buildEntryWrite(p.Publisher, statement, waitUntilReady)
-	if err != nil {
+	// An update reserves its number before it reads its base.
+	if isHighest, err := c.writeAndCheckHighest(ctx, p, entry, statement, waitUntilReady); err != nil || isHighest {
 		return err
 	}
-	isFenced := sync.OnceValues(func() (bool, error) { return c.isFenced(ctx, entry) })
-	write.OnStatementStored = func() { _, _ = isFenced() } // The result is read below.
-	if err := c.Backend.WriteCatalogEntry(ctx, write); err != nil {
-		return err
-	}
-	if mayBeHidden, err := isFenced(); err != nil || !mayBeHidden {
+	if mayBeHidden, err := c.isFenced(ctx, entry); err != nil || !mayBeHidden {
 		return err
 	}
 	return errEditionConflict
+}
+
+// writeAndCheckHighest is writeEntry for the statement of entry, and reports whether the name then had no higher number.
+func (c Client) writeAndCheckHighest(ctx context.Context, p Publication, entry Entry, statement []byte, waitUntilReady func() error) (bool, error) {
+	write, err := c.buildEntryWrite(p.Publisher, statement, waitUntilReady)
+	if err != nil {
+		return false, err
+	}
+	var lastEdition uint64
+	write.OnLastEdition = func(edition uint64) { lastEdition = edition }
+	if err := c.Backend.WriteCatalogEntry(ctx, write); err != nil {
+		return false, err
+	}
+	if lastEdition == 0 { // The statement is of a rebuild, and was not written.
+		return c.isHighest(ctx, entry)
+	}
+	return lastEdition == entry.Edition, nil
+}
+
+func (c Client) isHighest(ctx context.Context, entry Entry) (bool, error) {
+	head, err := c.readHead(ctx, HeadRequest{Publisher: entry.Publisher, Name: entry.Name})
+	return err == nil && head.LastEdition == entry.Edition, err
 }
 
 // writeEntry also repeats the write of a stored entry, whose writer may have been interrupted.

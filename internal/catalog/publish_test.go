@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
@@ -274,6 +275,29 @@ func TestRevokedKeyNeitherPublishesNorRepairsInAnOpenNetwork(t *testing.T) {
 		_, err := a.AddClient(nodetest.Options{}).RepairNetwork(t.Context(), voter.RepairOptions{Publisher: a.Publisher, All: true})
 		if !errors.Is(err, identity.ErrRevoked) && !errors.Is(err, identity.ErrUnauthorized) {
 			t.Errorf("the repair gave %v, expected a refusal", err)
+		}
+	})
+}
+
+func TestPublicationTakesFewRoundTrips(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 400 * time.Millisecond
+		a := archive{nodetest.NewCluster(t, 13, func(index int) (options nodetest.Options) {
+			if options.Link = netem.NewLink(100e6, 100e6, roundTrip, 0); index >= 10 {
+				options.NAT = netem.NATStrict
+			}
+			return options
+		}), t}
+		time.Sleep(time.Minute)
+		client := a.addClientWithOptions(nodetest.Options{Link: netem.NewLink(100e6, 100e6, roundTrip, 0)})
+		a.publish(client, "letters", 0)
+		time.Sleep(time.Minute)
+		startTime := time.Now()
+		a.publish(client, "letters", 1)
+		// The read takes 1, the reservation 2, the chunk's copies 1, and its mark 2.
+		if duration := time.Since(startTime); duration > 13*roundTrip/2 {
+			t.Errorf("the publication took %v, expected 6 round trips of %v", duration, roundTrip)
 		}
 	})
 }

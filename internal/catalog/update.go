@@ -131,16 +131,11 @@ func (u *nameUpdate) runAttempt(ctx context.Context) (isDone bool, err error) {
 // confirmCurrent takes a head that has the changes.
 func (u *nameUpdate) confirmCurrent(ctx context.Context, head Head) (isDone bool, err error) {
 	// The read of head may itself have written the entry to a quorum.
-	if isDone, err = u.isHighest(ctx, head.Current.Edition); !isDone || u.hasWritten {
+	if isDone, err = u.isHighest(ctx, head.Current); !isDone || u.hasWritten {
 		return isDone, err
 	}
 	u.result = head.Current
 	return true, u.writeEntry(ctx, u.publication, head.Statement, nil)
-}
-
-func (u *nameUpdate) isHighest(ctx context.Context, edition uint64) (bool, error) {
-	head, err := u.readOwnHead(ctx)
-	return err == nil && head.LastEdition == edition, err
 }
 
 // publishRevision takes the revision of head.
@@ -176,10 +171,7 @@ func (u *nameUpdate) publishRevision(ctx context.Context, head Head, revision Re
 	entry.Size = revision.Size
 	entry.Metadata = revision.Metadata
 	entry.PublishedAt = getPublicationTime()
-	if err := u.writeEntry(ctx, u.publication, entry.sign(magicEntry2, u.Network, u.publication.Publisher), nil); err != nil {
-		return false, err
-	}
 	u.result = entry
 	u.hasWritten = true
-	return u.isHighest(ctx, entry.Edition)
+	return u.writeAndCheckHighest(ctx, u.publication, entry, entry.sign(magicEntry2, u.Network, u.publication.Publisher), nil)
 }

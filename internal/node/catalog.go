@@ -91,7 +91,7 @@ func (n *Node) ReadCatalogPage(ctx context.Context, request catalog.PageRequest)
 func (n *Node) ReserveEdition(ctx context.Context, reservation []byte) (grant catalog.Grant, err error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	if grant.IsGranted, grant.LastEdition, err = n.voters.ReserveEdition(ctx, reservation); err != nil {
+	if grant.IsGranted, grant.LastEdition, err = n.voters.ClaimEdition(ctx, reservation); err != nil {
 		return grant, newVoterError(ctx, upload.Result{}, err)
 	}
 	return grant, nil
@@ -116,11 +116,8 @@ func (n *Node) WriteCatalogEntry(ctx context.Context, write catalog.Write) error
 		if readyErr != nil || write.Statement == nil {
 			return readyErr
 		}
-		if err := n.voters.WriteStatements(ctx, [][]byte{write.Statement}); err != nil {
+		if err := n.writeStatement(ctx, write); err != nil {
 			return newVoterError(ctx, upload.Result{}, err)
-		}
-		if write.OnStatementStored != nil {
-			write.OnStatementStored()
 		}
 		return nil
 	})
@@ -139,6 +136,17 @@ func (n *Node) WriteCatalogEntry(ctx context.Context, write catalog.Write) error
 		return err
 	})
 	return group.Wait()
+}
+
+func (n *Node) writeStatement(ctx context.Context, write catalog.Write) error {
+	if write.OnLastEdition == nil {
+		return n.voters.WriteStatements(ctx, [][]byte{write.Statement})
+	}
+	_, lastEdition, err := n.voters.ClaimEdition(ctx, write.Statement)
+	if err == nil {
+		write.OnLastEdition(lastEdition)
+	}
+	return err
 }
 
 // FindMark returns false, without an error, only if key was never saved.

@@ -70,7 +70,13 @@ func (w *write) planCopies(nodes fartherNodes) placement.Plan {
 			input.Full[contact.ID] = true
 		}
 	}
-	return placement.PlanCopies(input)
+	plan := placement.PlanCopies(input)
+	if w.job.PrefersFastNodes {
+		isRelayed := func(target wire.Contact) bool { return target.Via != nil }
+		relayed := slices.DeleteFunc(slices.Clone(plan.Targets), func(target wire.Contact) bool { return !isRelayed(target) })
+		plan.Targets = append(slices.DeleteFunc(plan.Targets, isRelayed), relayed...)
+	}
+	return plan
 }
 
 // chooseTargets plans with the candidates beyond the lookup too, of which only those chosen are contacted.

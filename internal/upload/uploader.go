@@ -97,7 +97,8 @@ type Job struct {
 	Serving *wire.ServingCondition
 	// WaitUntilReady, if set, is called between the first lookup and the first copy. Its error ends the job.
 	WaitUntilReady func() error
-	// PrefersFastNodes places the copies on the nodes that answer first, where readers do not predict them.
+	// PrefersFastNodes places the copies on the nodes that answer first, where readers do not predict them, and uses
+	// a relay only as a last resort.
 	PrefersFastNodes bool
 	// OnReceipts, if set, is called by Save between the last receipt and the announcement.
 	OnReceipts func()

@@ -73,7 +73,7 @@ func TestMeasureNames(t *testing.T) {
 		measureOtherNames := func(label string, edition uint64) {
 			t.Logf("%s, publish: %s", label, measureConcurrently(t, sampleCount/2, sampleInterval, func(index int) error {
 				subjectIndex := ShardCount * (1 + index)
-				if _, _, err := client.ReserveEdition(t.Context(), encodeServiceStatement(subjectIndex, ownSigner, KindReservation, edition)); err != nil {
+				if _, _, err := client.ClaimEdition(t.Context(), encodeServiceStatement(subjectIndex, ownSigner, KindReservation, edition)); err != nil {
 					return err
 				}
 				return client.WriteStatements(t.Context(), [][]byte{encodeServiceStatement(subjectIndex, ownSigner, KindEdition, edition)})

@@ -98,12 +98,13 @@ var statementMutations = []struct {
 	mutation
 	isScripted bool
 }{
-	{mutation{"write_back", "statement_client.go", "isCommitted(r, entry) || read.isWritten(r, entry) {", "true {", missingEntry}, false},
-	{mutation{"stored_duration", "statement_client.go", "time.Millisecond > duration", "time.Millisecond > 0*duration-1", missingEntry}, true},
+	{mutation{"write_back", "statement_client.go", "if read.needsNoWriteBack(r) {", "if true {", missingEntry}, false},
+	{mutation{"stored_duration", "statement_client.go", "time.Millisecond > n.answerDelays[answer]", "time.Millisecond >= 0", missingEntry}, true},
 	{mutation{"statement_confirm", "round.go", "if answer.BootID == first.answers[key].BootID", "if answer != nil", missingEntry}, true},
 	{mutation{"commit_of_entry", "statement_voter.go", "s.log.contains(new(createCommit(query.Subject, answer.Entry.ID)))", "true", missingEntry}, false},
 	{mutation{"edition_conflict", "statement_client.go", "isGranted: !hasConflict &&", "isGranted: (true || hasConflict) &&", sharedEdition}, false},
-	{mutation{"edition_order", "statement_client.go", " && lastEdition <= reservation.Edition", "", sharedEdition}, false},
+	{mutation{"edition_order", "statement_client.go", " && lastEdition <= claim.Edition", "", sharedEdition}, false},
+	{mutation{"edition_after_write", "statement_client.go", "lastEdition: max(lastEdition, claim.Edition)", "lastEdition: claim.Edition", hiddenEntry}, false},
 	{mutation{"complete_logs", "statement_client.go", "complete := r.selectAnswers(hasCompleteLog)", "complete := r.selectAnswers(storesStatements)", missingEntry}, true},
 	{mutation{"upgraded_writes", "statement_client.go", "return storesStatements(answer) && answer.Log.Refusal ==", "return !storesStatements(answer) || answer.Log.Refusal ==", missingEntry}, false},
 	{mutation{"revoked_signer", "statement_voter.go", "case statement.IsRevoked:", "case false:", injectedStatement}, false},

@@ -92,6 +92,8 @@ type round struct {
 	// hasQuorum ends the round. If it is nil, each target is asked once, and the round succeeds when
 	// all have answered or failed.
 	hasQuorum func(*round) bool
+	// isOptimal, if set, extends a round that has a quorum until it holds, by at most the round's duration so far.
+	isOptimal func(*round) bool
 	// isRefused, if set, ends the round without a quorum.
 	isRefused func(*round) bool
 	// isPersistent continues a round in which all targets have answered or failed without a quorum.
@@ -120,6 +122,9 @@ func (r *replica) runRound(t *task, current *round) bool {
 	defer func() { current.isOver = true }()
 	for startTime := r.now - current.earlierDuration; ; {
 		if !t.waitUntil(r.getRetryTime(startTime, maxResendDelay), current.isDecided) {
+			return false
+		}
+		if current.isQuorate && current.isOptimal != nil && !t.waitUntil(2*r.now-startTime, current.isSettled) {
 			return false
 		}
 		if current.isDecided() {
@@ -224,9 +229,13 @@ func (r *round) isDecided() bool {
 	return r.isQuorate || r.hasFailed || r.isObsolete() || !r.isPersistent && len(r.attempted) == len(r.targets)
 }
 
+func (r *round) isSettled() bool {
+	return r.isObsolete() || len(r.attempted) == len(r.targets) || r.isQuorate && r.isOptimal(r)
+}
+
 // recordOutcome takes the answer of target, or nil for a failure.
 func (r *round) recordOutcome(target peer, answer *wire.ShardAnswer) {
-	if r.isOver || r.isQuorate {
+	if r.isOver || r.isQuorate && r.isOptimal == nil {
 		return
 	}
 	r.attempted[target.Key] = true

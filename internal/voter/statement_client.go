@@ -169,6 +169,8 @@ type CutoffFunc func(signer identity.PublicKey) (lastEdition uint64, hasCutoff b
 type nameRead struct {
 	query     wire.NameQuery
 	startTime time.Duration
+	// answerDelays has the time from startTime to the arrival of each answer.
+	answerDelays map[*wire.ShardAnswer]time.Duration
 }
 
 // isValid rejects an entry that the query has not asked for.
@@ -201,15 +203,27 @@ func findHighest(r *round) (entry *wire.Statement, lastEdition uint64) {
 // isWritten reports whether a write quorum has had entry on disk since the start of r. As after the second
 // round of a write, there was then an instant at which all of them had it.
 func (n *nameRead) isWritten(r *round, entry *wire.Statement) bool {
-	duration := r.replica.now - n.startTime
 	return r.selectAnswers(func(answer *wire.ShardAnswer) bool {
 		hasEntry := answer.Name.Entry != nil && answer.Name.Entry.ID == entry.ID
-		return hasEntry && time.Duration(answer.Name.StoredMs)*time.Millisecond > duration
+		return hasEntry && time.Duration(answer.Name.StoredMs)*time.Millisecond > n.answerDelays[answer]
 	}).hasStatementWriteQuorum()
 }
 
+// needsNoWriteBack reports whether r shows that its highest entry, if any, is written.
+func (n *nameRead) needsNoWriteBack(r *round) bool {
+	valid := r.selectAnswers(n.isValid)
+	entry, _ := findHighest(valid)
+	return entry == nil || isCommitted(valid, entry) || n.isWritten(valid, entry)
+}
+
 // hasQuorum waits for a write quorum if there is an entry without a commit, since no smaller one can show that it is written.
+// It is called at the arrival of each answer.
 func (n *nameRead) hasQuorum(r *round) bool {
+	for _, answer := range r.answers {
+		if _, isKnown := n.answerDelays[answer]; !isKnown {
+			n.answerDelays[answer] = r.replica.now - n.startTime
+		}
+	}
 	valid := r.selectAnswers(n.isValid)
 	entry, _ := findHighest(valid)
 	return valid.hasStatementReadQuorum() && (entry == nil || isCommitted(valid, entry) || valid.hasStatementWriteQuorum())
@@ -226,8 +240,9 @@ func (c *clientShard) readName(t *task, subject chunk.Key, getCutoff CutoffFunc)
 	read, startTime := &nameRead{query: wire.NameQuery{Subject: subject}}, c.now
 	err = c.retry(t, func() error {
 		for len(read.query.Cutoffs) <= maxCutoffCount {
-			read.startTime = c.now
-			r := &round{request: wire.ShardRequest{Name: new(read.query)}, hasQuorum: read.hasQuorum}
+			read.startTime, read.answerDelays = c.now, make(map[*wire.ShardAnswer]time.Duration)
+			// Just after a write, the first quorum often has a voter that got the entry late. A write-back takes two rounds.
+			r := &round{request: wire.ShardRequest{Name: new(read.query)}, hasQuorum: read.hasQuorum, isOptimal: read.needsNoWriteBack}
 			if !c.runRound(t, r) {
 				return r.createStatementError(startTime)
 			}
@@ -242,7 +257,7 @@ func (c *clientShard) readName(t *task, subject chunk.Key, getCutoff CutoffFunc)
 				continue
 			}
 			name.Entry = entry.Data
-			if isCommitted(r, entry) || read.isWritten(r, entry) {
+			if read.needsNoWriteBack(r) {
 				return nil
 			}
 			return c.writeBack(t, *entry)
@@ -255,20 +270,20 @@ func (c *clientShard) readName(t *task, subject chunk.Key, getCutoff CutoffFunc)
 	return name, nil
 }
 
-type reservationOutcome struct {
+type claimOutcome struct {
 	isGranted   bool
 	lastEdition uint64
 }
 
-// reserveEdition writes reservation, and then reads whether another statement has its edition or a higher one.
-// Of two publishers that do so for one edition, the later reader finds the other's reservation.
-func (c *clientShard) reserveEdition(t *task, reservation wire.Statement) (outcome reservationOutcome, err error) {
-	query := &wire.NameQuery{Subject: reservation.Subject, Claim: &wire.EditionClaim{Edition: reservation.Edition, ID: reservation.ID}}
+// claimEdition writes a reservation or an entry, and in the write's second round reads whether another statement has its
+// edition or a higher one. Of two publishers that do so, the later reader finds the other's statement.
+func (c *clientShard) claimEdition(t *task, claim wire.Statement) (outcome claimOutcome, err error) {
+	query := &wire.NameQuery{Subject: claim.Subject, Claim: &wire.EditionClaim{Edition: claim.Edition, ID: claim.ID}}
 	hasName := func(answer *wire.ShardAnswer) bool { return answer.Name != nil }
 	startTime := c.now
 	err = c.retry(t, func() error {
 		read := &round{request: wire.ShardRequest{Name: query}, hasQuorum: func(r *round) bool { return r.selectAnswers(hasName).hasStatementReadQuorum() }}
-		write := newStatementWrite(reservation)
+		write := newStatementWrite(claim)
 		// The read asks only the voters that have answered the write.
 		write.hasQuorum = func(r *round) bool { return r.hasStatementWriteQuorum() && r.hasStatementReadQuorum() }
 		if !c.writeAndRead(t, write, read) {
@@ -277,7 +292,8 @@ func (c *clientShard) reserveEdition(t *task, reservation wire.Statement) (outco
 		read = read.selectAnswers(hasName)
 		_, lastEdition := findHighest(read)
 		hasConflict := read.countAnswers(func(answer *wire.ShardAnswer) bool { return answer.Name.HasConflict }) > 0
-		outcome = reservationOutcome{isGranted: !hasConflict && lastEdition <= reservation.Edition, lastEdition: max(lastEdition, reservation.Edition)}
+		outcome = claimOutcome{isGranted: !hasConflict && lastEdition <= claim.Edition, lastEdition: max(lastEdition, claim.Edition)}
+		c.writeCommits(t, []wire.Statement{claim})
 		return nil
 	})
 	return outcome, err

@@ -21,7 +21,7 @@ func TestErrorsMidwayThroughAnUpgradeAdviseNoRepair(t *testing.T) {
 			_, readErr = state.readName(t, makeSubject(0), acceptAllEditions)
 			l, _, _ := newListing(state, wire.LogQuery{}, nil)
 			_, listErr = l.readPage(t)
-			_, reserveErr = state.reserveEdition(t, m.sign(0, ownSigner, wire.KindReservation, 2))
+			_, reserveErr = state.claimEdition(t, m.sign(0, ownSigner, wire.KindReservation, 2))
 		})
 		for _, err := range []error{readErr, listErr, reserveErr} {
 			if err == nil || !strings.Contains(err.Error(), "finish upgrading") {

@@ -98,22 +98,18 @@ func (l *listing) readPage(t *task) (statements []wire.Statement, err error) {
 
 // findSources asks a read quorum for the lengths of their logs, and for how much of them the listing has.
 func (l *listing) findSources(t *task, startTime time.Duration) error {
-	roundStartTime, hasQuorum := l.shard.now, false
-	r := &round{request: wire.ShardRequest{Log: l.createQuery(0)}, hasQuorum: func(r *round) bool {
-		usable := l.selectUsable(r)
-		hasQuorum = usable.hasStatementReadQuorum()
-		return hasQuorum && (len(l.resumed) == 0 || hasEqualLogs(usable))
-	}}
-	asking := l.shard.startTask(func(t *task) { l.shard.runRound(t, r) })
-	t.waitUntil(noDeadline, func() bool { return hasQuorum || asking.isDone })
-	// Under concurrent writes, only the voters that the cursor comes from match its end, so wait for more.
-	t.waitUntil(2*l.shard.now-roundStartTime, func() bool { return asking.isDone })
-	asking.isCanceled = true
+	r := &round{
+		request:   wire.ShardRequest{Log: l.createQuery(0)},
+		hasQuorum: func(r *round) bool { return l.selectUsable(r).hasStatementReadQuorum() },
+		// Under concurrent writes, only the voters that the cursor comes from match its end, so wait for more.
+		isOptimal: func(r *round) bool { return len(l.resumed) == 0 || hasEqualLogs(l.selectUsable(r)) },
+	}
+	hasQuorum := l.shard.runRound(t, r)
 	if t.isCanceled {
 		return context.Canceled
 	}
 	quorum := l.selectUsable(r)
-	if r.isObsolete() || !quorum.hasStatementReadQuorum() {
+	if !hasQuorum {
 		clear(l.failed)
 		return r.createStatementError(startTime)
 	}

@@ -19,6 +19,7 @@ const (
 	oldEdition        = "old edition"
 	missingEntry      = "missing entry"
 	sharedEdition     = "shared edition"
+	hiddenEntry       = "hidden entry"
 	injectedStatement = "injected statement"
 
 	subjectCount = 2
@@ -36,6 +37,9 @@ type catalogModel struct {
 	minEditions [subjectCount]uint64
 	// grantedEditions has the editions that were granted since the last loss of reservations.
 	grantedEditions [subjectCount][]uint64
+	// finalEditions were the highest after their own write. skippedEditions lie between an update's base and its reservation.
+	finalEditions   [subjectCount][]uint64
+	skippedEditions [subjectCount][]editionRange
 	// lateStatements were signed with the stolen key after its revocation.
 	lateStatements []wire.Statement
 
@@ -43,6 +47,9 @@ type catalogModel struct {
 	cursor []byte
 	listed map[wire.StatementID]bool
 }
+
+// editionRange excludes start and end.
+type editionRange struct{ start, end uint64 }
 
 func newCatalogModel(c *checker) *catalogModel {
 	m := &catalogModel{checker: c, listed: make(map[wire.StatementID]bool)}
@@ -101,9 +108,9 @@ func (m *catalogModel) resolve(t *task, state *clientShard, subjectIndex int) (N
 }
 
 // reserve checks a grant only if no list may have lost reservations meanwhile.
-func (m *catalogModel) reserve(t *task, state *clientShard, subjectIndex int, signer uint8, edition uint64) (reservationOutcome, error) {
+func (m *catalogModel) reserve(t *task, state *clientShard, subjectIndex int, signer uint8, edition uint64) (claimOutcome, error) {
 	earlier := slices.Clone(m.grantedEditions[subjectIndex])
-	outcome, err := state.reserveEdition(t, m.sign(subjectIndex, signer, wire.KindReservation, edition))
+	outcome, err := state.claimEdition(t, m.sign(subjectIndex, signer, wire.KindReservation, edition))
 	if err != nil || !outcome.isGranted {
 		m.counts["refused_reservations"]++
 		return outcome, err
@@ -120,6 +127,31 @@ func (m *catalogModel) hasLostReservations() bool {
 	return slices.ContainsFunc(m.seenLists, func(l *list) bool { return l.Epoch > upgradeEpoch && !l.hasInherited(inheritsStatements) })
 }
 
+// readBase acts as an update that has reserved edition, in half of the calls.
+func (m *catalogModel) readBase(t *task, state *clientShard, subjectIndex int, edition uint64) {
+	if m.random.IntN(2) == 0 {
+		return
+	}
+	if name, err := m.resolve(t, state, subjectIndex); err == nil {
+		skipped := editionRange{end: edition}
+		if name.Entry != nil {
+			skipped.start = decodeTestStatement(name.Entry).Edition
+		}
+		m.skippedEditions[subjectIndex] = append(m.skippedEditions[subjectIndex], skipped)
+		m.checkFinalEditions(subjectIndex)
+	}
+}
+
+// checkFinalEditions requires that a writer whose entry an update has missed has seen a higher edition.
+func (m *catalogModel) checkFinalEditions(subjectIndex int) {
+	for _, skipped := range m.skippedEditions[subjectIndex] {
+		isSkipped := func(edition uint64) bool { return skipped.start < edition && edition < skipped.end }
+		if slices.ContainsFunc(m.finalEditions[subjectIndex], isSkipped) && !m.hasLostReservations() {
+			m.recordViolation("%s: update %d has base %d, and the writer of an edition between them has not seen it", hiddenEntry, skipped.end, skipped.start)
+		}
+	}
+}
+
 // startPublication sometimes begins with an outdated edition, and sometimes stops at a random time.
 func (m *catalogModel) startPublication(mayStop bool) {
 	subjectIndex, signer := m.random.IntN(subjectCount), uint8(ownSigner)
@@ -128,16 +160,22 @@ func (m *catalogModel) startPublication(mayStop bool) {
 	}
 	m.startOperation(func(t *task, state *clientShard) {
 		name, err := m.resolve(t, state, subjectIndex)
-		outcome := reservationOutcome{lastEdition: name.LastEdition - min(name.LastEdition, chooseOne[uint64](m.random, 0, 0, 2))}
+		outcome := claimOutcome{lastEdition: name.LastEdition - min(name.LastEdition, chooseOne[uint64](m.random, 0, 0, 2))}
 		for attempt := 0; err == nil && !outcome.isGranted && attempt < 4; attempt++ {
 			outcome, err = m.reserve(t, state, subjectIndex, signer, outcome.lastEdition+1+m.random.Uint64N(1<<attempt))
 		}
 		if !outcome.isGranted {
 			return
 		}
-		if entry := m.sign(subjectIndex, signer, wire.KindEdition, outcome.lastEdition); state.writeStatements(t, []wire.Statement{entry}) == nil {
+		m.readBase(t, state, subjectIndex, outcome.lastEdition)
+		entry := m.sign(subjectIndex, signer, wire.KindEdition, outcome.lastEdition)
+		if outcome, err = state.claimEdition(t, entry); err == nil {
 			m.recordWrite(subjectIndex, entry)
 			m.counts["publications"]++
+			if outcome.lastEdition == entry.Edition {
+				m.finalEditions[subjectIndex] = append(m.finalEditions[subjectIndex], entry.Edition)
+				m.checkFinalEditions(subjectIndex)
+			}
 		}
 	})
 	if p := m.clients[len(m.clients)-1]; mayStop && m.random.IntN(3) == 0 {

@@ -94,7 +94,7 @@ func (m *catalogModel) list(cursor []byte, afterPage func(*listing)) (statements
 func TestNameTakesOneRoundTripToResolveAndFourToPublishWithNineVotersDown(t *testing.T) {
 	m := startCatalog(t, seatCount)
 	m.stopHosts(m.hosts[:9])
-	var outcome reservationOutcome
+	var outcome claimOutcome
 	reserveDuration := m.runClient(m.getLastHost(), m.mergeAllLists(), func(t *task, state *clientShard) { outcome, _ = m.reserve(t, state, 0, ownSigner, 1) })
 	writeDuration, err := m.write(m.sign(0, ownSigner, wire.KindEdition, 1))
 	edition, resolveDuration := m.resolveAt(m.getLastHost())

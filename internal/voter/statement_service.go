@@ -71,16 +71,17 @@ func (s *Service) ReadName(ctx context.Context, subject chunk.Key, getCutoff Cut
 	return runTask(ctx, s, func(t *task) (Name, error) { return s.getClientShard(subject).readName(t, subject, getCutoff) })
 }
 
-// ReserveEdition writes a statement of KindReservation, whose bytes have to be unique. The edition is granted
-// to at most one such statement, and only if it is above those of all writes that had completed at the call.
-// lastEdition is the highest that is in use.
-func (s *Service) ReserveEdition(ctx context.Context, reservation []byte) (isGranted bool, lastEdition uint64, err error) {
-	statement, err := s.verifyOwnStatement(reservation)
+// ClaimEdition writes a statement of KindEdition, or of KindReservation with unique bytes. The edition is granted
+// to at most one statement, and only if it is above those of all writes that had completed at the call.
+// lastEdition is the highest that is in use. If it is the statement's own, each read that follows the completed write
+// of a higher one finds the statement.
+func (s *Service) ClaimEdition(ctx context.Context, claim []byte) (isGranted bool, lastEdition uint64, err error) {
+	statement, err := s.verifyOwnStatement(claim)
 	if err != nil {
 		return false, 0, err
 	}
-	outcome, err := runTask(ctx, s, func(t *task) (reservationOutcome, error) {
-		return s.getClientShard(statement.Subject).reserveEdition(t, statement)
+	outcome, err := runTask(ctx, s, func(t *task) (claimOutcome, error) {
+		return s.getClientShard(statement.Subject).claimEdition(t, statement)
 	})
 	return outcome.isGranted, outcome.lastEdition, err
 }
