@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/lumen-archive/lumen/internal/identity"
+	"github.com/lumen-archive/lumen/internal/keyspace"
 	"github.com/lumen-archive/lumen/internal/routing"
 	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/transport"
@@ -196,6 +197,18 @@ func (s *Service) samplePeers(count int, accept func(peer) bool) (peers []peer) 
 		peers = append(peers, convertContact(entry.Contact))
 	}
 	return peers
+}
+
+// estimateNodeCount extrapolates from the closest nodes, which a table of any width has.
+func (s *Service) estimateNodeCount() int {
+	const maxCount = 1 << 24
+	self := s.config.Endpoint.Self.ID
+	closest := s.config.Endpoint.Table.FindClosest(routing.Query{Target: self, Count: routing.NeighborhoodSize})
+	if len(closest) < routing.NeighborhoodSize {
+		return len(closest)
+	}
+	distance := keyspace.GetPosition(self) ^ keyspace.GetPosition(closest[len(closest)-1].ID)
+	return int(min(float64(len(closest))*math.MaxUint64/float64(distance), maxCount))
 }
 
 func (s *Service) findPeer(key identity.PublicKey) (known peer, isLive bool) {

@@ -5,33 +5,56 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
+// Every storage node reports the conditions of all shards, and a voter's load must not grow with the network.
+//
+//  1. About checkingNodeCount nodes ask a voter in each probeInterval, and probe all if it is silent.
+//  2. A node that finds a new problem reports it to reportCount peers, which check for themselves. So one node
+//     with a broken link alarms no other.
+//  3. A peer that confirms the problem sends an alert, as does a node whose problem ends. Its receivers take the
+//     condition without a check, and pass it on if it is new to them.
+//  4. Gossip reaches the rest, such as the nodes behind NAT. It replaces a condition by a later healthy one, or by
+//     one on which two peers in a row agree. That also removes the conditions of a minority after a partition.
+
 const (
-	// conditionLifetime is several times what a node takes to check all shards. A node that gets no
+	// conditionLifetime is several times what gossip takes to reach all nodes. A node that gets no
 	// newer condition in this time has no voter left that probes.
 	conditionLifetime = 30 * time.Minute
-	// alertCount peers hear of each node's new problem. In a large network a sixteenth of the nodes check a
-	// shard in one probeInterval, so two such steps reach 99%, and gossip reaches the others.
-	alertCount = 10
+	// checkingNodeCount nodes give each shard a check every 4 s.
+	checkingNodeCount = 128
+	// alertCount peers get each alert, which then reaches 99% after the loss of half of the nodes. A report needs only one confirmation.
+	alertCount, reportCount = 10, 3
 	// conditionHedgeDelay is how long a check or the gossip waits for one peer before it asks others.
 	conditionHedgeDelay = 2 * time.Second
-	// maxGossipAttempts reach a running peer with a probability of 99% after the loss of 40% of the nodes.
-	maxGossipAttempts = 5
+	// maxGossipAttempts reach two running peers with a probability of 99% after the loss of 40% of the nodes.
+	maxGossipAttempts = 8
 )
 
-// conditionState is what a storage node knows of a shard's quorums. It takes a problem only from a voter or
-// from its own probe, so that a node with a broken link alarms no other.
-type conditionState struct {
-	// condition is the result of the latest known probe, which ended at conditionTime.
+// conditionReport is the result of a probe that ended at conditionTime.
+type conditionReport struct {
 	condition     Condition
 	conditionTime time.Duration
-	// isProblemSuspected means that another node has reported a problem that this one has not checked.
+	// isRelayed means that it has come neither from a voter nor from this node's own probe.
+	isRelayed bool
+}
+
+// conditionState is what a storage node knows of a shard's quorums.
+type conditionState struct {
+	conditionReport
+	conditionChangeTime time.Duration
+	// isProblemSuspected means that a check is due. A problem that is found before reportedUntil confirms a peer's report.
 	isProblemSuspected bool
+	reportedUntil      time.Duration
 	checking           *task
-	// nextCheckTime and nextAlertTime bound the calls that reports cause.
-	nextCheckTime, nextAlertTime time.Duration
+	// dissent is the other condition with which dissenter, the latest peer of the gossip, has answered.
+	dissent   Condition
+	dissenter identity.PublicKey
+	// These times bound the calls that peers can cause. nextAlertTimes is indexed by the alert's condition.
+	nextCheckTime, nextReportTime time.Duration
+	nextAlertTimes                [ConditionNoWriteQuorum + 1]time.Duration
 }
 
 // Condition says which operations a shard supports. No quorum depends on it.
@@ -87,31 +110,84 @@ func (s *shard) getCondition() Condition {
 	return s.list.getCondition(s.condition)
 }
 
-// observeAnswer takes the more recent of two conditions, so that few nodes have to probe.
+// decodeReport returns false unless condition is the result of a probe.
+func (s *shard) decodeReport(condition uint8, ageMs uint32, isRelayed bool) (_ conditionReport, isValid bool) {
+	// The allowance for the delay of the message keeps a condition from circulating without aging.
+	report := conditionReport{Condition(condition), s.now - time.Duration(ageMs)*time.Millisecond - time.Second, isRelayed}
+	return report, report.condition != ConditionUnknown && report.condition <= ConditionNoWriteQuorum
+}
+
+func (s *shard) isOutdatedBy(report conditionReport) bool {
+	return report.conditionTime > s.conditionTime || s.condition == ConditionUnknown
+}
+
+// observeAnswer takes a voter's condition, or gossip.
 func (s *shard) observeAnswer(sender peer, answer *wire.ShardAnswer) {
 	s.member.founding.isNetworkInUse = s.member.founding.isNetworkInUse || answer.HasHistory
-	// The allowance for the delay of the answer keeps a condition from circulating without aging.
-	probeTime := s.now - time.Duration(answer.ConditionAgeMs)*time.Millisecond - time.Second
-	condition := Condition(answer.Condition)
-	isProbed := condition != ConditionUnknown && condition <= ConditionNoWriteQuorum
+	report, isValid := s.decodeReport(answer.Condition, answer.ConditionAgeMs, !s.list.hasSeat(sender.Key, seat.isListed))
+	if !isValid {
+		return
+	}
+	isSecondDissent := s.dissent == report.condition && s.dissenter != sender.Key
+	s.dissent = ConditionUnknown
 	switch {
-	case !isProbed || probeTime <= s.conditionTime && s.condition != ConditionUnknown:
-	case condition.lacksQuorum() && condition != s.condition && !s.list.hasSeat(sender.Key, seat.isListed):
-		s.isProblemSuspected = true
+	case s.isOutdatedBy(report) && (!report.isRelayed || report.condition == s.condition || report.condition == ConditionHealthy):
+		s.setCondition(report)
+	case !report.isRelayed || report.condition == s.condition || s.isVoter():
+	case s.condition != ConditionUnknown && s.now-s.conditionChangeTime < probeInterval: // The peer may not have heard yet.
+	case isSecondDissent:
+		s.setCondition(report)
 	default:
-		s.setCondition(condition, probeTime)
+		s.dissent, s.dissenter = report.condition, sender.Key
 	}
 }
 
-// setCondition alerts other nodes to a new problem.
-func (s *shard) setCondition(condition Condition, probeTime time.Duration) {
-	isNewProblem := condition.lacksQuorum() && s.condition != ConditionUnknown && condition > s.condition
-	s.condition, s.conditionTime = condition, probeTime
-	if isNewProblem && s.now >= s.nextAlertTime {
-		s.nextAlertTime = s.now + 2*probeInterval
-		s.notifyPeers(s.member.getAlertTargets(), wire.ShardRequest{ReportsProblem: true})
+// receiveAlert handles the report or the alert in request, if any.
+func (s *shard) receiveAlert(from caller, request wire.ShardRequest) {
+	if request.ReportsProblem {
+		s.isProblemSuspected, s.reportedUntil = true, s.now+probeInterval
+	}
+	report, isValid := s.decodeReport(request.AlertCondition, request.AlertAgeMs, true)
+	if isValid && !from.isClient && !s.isVoter() && report.condition != s.condition && s.isOutdatedBy(report) {
+		s.setCondition(report)
+		s.sendAlert()
 	}
 }
+
+func (s *shard) recordCondition(probe *round) {
+	s.setCondition(conditionReport{condition: probe.getCondition(), conditionTime: s.now})
+	s.hasLostVoters = !probe.hasWriteQuorum()
+}
+
+// setCondition tells other nodes of a change, except for a relayed problem.
+func (s *shard) setCondition(report conditionReport) {
+	previous := s.conditionReport
+	if s.conditionReport = report; report.condition == previous.condition {
+		s.isRelayed = s.isRelayed && previous.isRelayed
+		return
+	}
+	if previous.condition == ConditionUnknown {
+		return
+	}
+	s.conditionChangeTime = s.now
+	switch {
+	case report.condition == ConditionHealthy || !report.isRelayed && s.now < s.reportedUntil:
+		s.sendAlert()
+	case !report.isRelayed && s.now >= s.nextReportTime:
+		s.nextReportTime = s.now + probeInterval
+		targets := s.member.getAlertTargets()
+		s.notifyPeers(targets[:min(len(targets), reportCount)], wire.ShardRequest{ReportsProblem: true})
+	}
+}
+
+func (s *shard) sendAlert() {
+	if s.now >= s.nextAlertTimes[s.condition] {
+		s.nextAlertTimes[s.condition] = s.now + probeInterval
+		s.notifyPeers(s.member.getAlertTargets(), wire.ShardRequest{AlertCondition: uint8(s.condition), AlertAgeMs: uint32((s.now - s.conditionTime).Milliseconds())})
+	}
+}
+
+func (s *shard) hasDissent() bool { return s.dissent != ConditionUnknown }
 
 // getAlertTargets returns the same peers to the shards that fail together, so that they share their calls.
 func (m *member) getAlertTargets() []peer {
@@ -120,6 +196,11 @@ func (m *member) getAlertTargets() []peer {
 		m.alertTargets = m.samplePeers(alertCount, acceptAnyPeer)
 	}
 	return m.alertTargets
+}
+
+// isKnownToLackWriteQuorum does not rely on a relayed problem, which any peer can invent.
+func (s *shard) isKnownToLackWriteQuorum() bool {
+	return s.getCondition() == ConditionNoWriteQuorum && !(s.isRelayed && s.condition == ConditionNoWriteQuorum)
 }
 
 func (s *shard) hasWriteQuorum() bool {
@@ -148,9 +229,13 @@ func (s *shard) isCheckDue() bool {
 	return s.isProblemSuspected && !s.isVoter() && s.now >= s.nextCheckTime
 }
 
-// startChecks checks the shards with a suspected problem. Once in probeInterval it adds those with a known
-// problem, and the one with the oldest condition: no gossip tells of voters that have all failed.
+// startChecks checks the shards with a suspected problem. Once in probeInterval, checkingNodeCount nodes add those with a
+// known problem, and the one with the oldest condition: no gossip tells of voters that have all failed.
 func (m *member) startChecks(isPeriodic bool, selector int) {
+	if isPeriodic {
+		nodeCount := m.estimateNodeCount()
+		isPeriodic = nodeCount <= checkingNodeCount || m.random.IntN(nodeCount) < checkingNodeCount
+	}
 	shards := slices.DeleteFunc(slices.Clone(m.shards), func(s *shard) bool { return s.isVoter() || len(s.list.Seats) == 0 })
 	// The nodes choose different shards among those of equal age.
 	m.random.Shuffle(len(shards), func(i, j int) { shards[i], shards[j] = shards[j], shards[i] })
@@ -177,15 +262,14 @@ func (s *shard) checkCondition(t *task, selector int) {
 		return
 	}
 	// A known problem explains an unresponsive voter, and the others must not get the probes of all nodes.
-	if s.condition == ConditionNoWriteQuorum || s.condition == ConditionNoReadQuorum && s.now-s.conditionTime < 2*probeInterval {
+	if s.condition == ConditionNoWriteQuorum || s.condition == ConditionNoReadQuorum && s.now-s.conditionTime < 2*probeInterval && s.now >= s.reportedUntil {
 		return
 	}
 	probe := new(round)
 	if !s.runRound(t, probe) {
 		return
 	}
-	s.setCondition(probe.getCondition(), s.now)
-	s.hasLostVoters = !probe.hasWriteQuorum()
+	s.recordCondition(probe)
 	for _, other := range s.member.shards {
 		other.isProblemSuspected = other.isProblemSuspected || s.condition > max(other.condition, ConditionHealthy)
 	}

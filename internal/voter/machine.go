@@ -27,6 +27,8 @@ type environment interface {
 	requestTurn(skipsThrottle bool, onTurn func())
 	// samplePeers returns up to count random live peers other than this node.
 	samplePeers(count int, accept func(peer) bool) []peer
+	// estimateNodeCount returns the size of the network, within a factor of about 2.
+	estimateNodeCount() int
 	// listBootstrapPeers returns the distinct peers of the network file, in its order.
 	listBootstrapPeers() []peer
 	// isShortOfNATEntries reports whether each further peer that this node dials delays its other work.

@@ -234,8 +234,7 @@ func (s *shard) maintainList(t *task, due tick) {
 
 // recordProbe returns the longest time for which an active voter has been unresponsive.
 func (s *shard) recordProbe(probe *round) (longestAbsence time.Duration) {
-	s.setCondition(probe.getCondition(), s.now)
-	s.hasLostVoters = !probe.hasWriteQuorum()
+	s.recordCondition(probe)
 	s.recordReleases(probe)
 	s.unmergedCount = len(probe.targets) - probe.countAnswers(isMerged)
 	s.majorityMargin = probe.getMajorityMargin()

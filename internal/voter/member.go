@@ -229,7 +229,7 @@ func (m *member) exchangeLists(targets []peer) (started *round) {
 	return started
 }
 
-// startGossip exchanges the lists and conditions with a random peer, and with others until one answers.
+// startGossip exchanges the lists and conditions with a random peer, and with others while none has answered or one dissents.
 // A node behind NAT gets no alert, and after a mass loss many peers in its routing table are gone.
 func (m *member) startGossip() {
 	latest := m.exchangeLists(m.sampleGossipPeers())
@@ -240,9 +240,11 @@ func (m *member) startGossip() {
 		m.gossiping.isCanceled = true
 	}
 	m.gossiping = m.startTask(func(t *task) {
-		isAnswered := func() bool { return latest == nil || len(latest.answers) > 0 }
+		isSettled := func() bool {
+			return latest == nil || len(latest.answers) > 0 && !slices.ContainsFunc(m.shards, (*shard).hasDissent)
+		}
 		for range maxGossipAttempts - 1 {
-			if !t.waitUntil(m.now+conditionHedgeDelay, isAnswered) || isAnswered() {
+			if !t.waitUntil(m.now+conditionHedgeDelay, isSettled) || isSettled() {
 				return
 			}
 			latest = m.exchangeLists(m.sampleGossipPeers())

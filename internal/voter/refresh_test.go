@@ -96,18 +96,11 @@ func (c *checker) thinPeriodicChecks() {
 }
 
 // measureReportDelay stops all voters and 30% of the other nodes, and returns the time until the rest report that.
-// 30% are behind NAT and get no alert, and the stopped nodes stay in the routing tables.
+// The stopped nodes stay in the routing tables.
 func measureReportDelay(seed uint64, hostCount int) time.Duration {
-	c := newChecker(seed, hostCount, QuorumSize)
+	c := startLargeNetwork(seed, hostCount)
 	defer c.stopAll()
-	c.timeouts = []time.Duration{callTimeout}
-	c.startHosts(c.hosts[:seatCount], true)
 	others := c.hosts[seatCount:]
-	for index, h := range others {
-		h.role, h.isBehindNAT = RoleIneligible, index%10 < 3
-		c.schedule(time.Duration(c.random.Int64N(int64(probeInterval))), func() { c.startHost(h, false) })
-	}
-	c.advanceTime(3 * probeInterval)
 	c.thinPeriodicChecks()
 	lost := slices.Concat(c.hosts[:seatCount], shuffleCopy(c.random, others)[:3*len(others)/10])
 	for _, h := range lost {
@@ -115,8 +108,7 @@ func measureReportDelay(seed uint64, hostCount int) time.Duration {
 		c.stopHost(h)
 	}
 	startTime := c.now
-	isUnaware := func(h *host) bool { return h.isRunning() && h.getShard().getCondition() != ConditionNoWriteQuorum }
-	for slices.ContainsFunc(c.hosts, isUnaware) {
+	for c.countOtherConditions(ConditionNoWriteQuorum) > 0 && c.now-startTime < conditionLifetime {
 		c.advanceTime(time.Second)
 	}
 	return c.now - startTime

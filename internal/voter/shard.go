@@ -107,7 +107,7 @@ func (s *shard) handleRequest(from caller, request wire.ShardRequest, reply func
 	if request.ListDigest != s.list.digest || len(request.Certificates) > 0 {
 		s.receiveCallerList(from, request)
 	}
-	s.isProblemSuspected = s.isProblemSuspected || request.ReportsProblem && s.condition != ConditionNoWriteQuorum
+	s.receiveAlert(from, request)
 	answer := s.createAnswer()
 	if request.UsesStatements && (request.NeedsCertificates || request.ListDigest != s.list.digest) {
 		answer.Certificates = s.certificates.encode(s.list)
@@ -232,8 +232,7 @@ func (s *shard) observeList(previous *list) {
 	if previous.Epoch != s.list.Epoch {
 		s.isPreempted = s.violatesReservation()
 		s.suspendedUntil = 0
-		s.condition = ConditionUnknown
-		s.conditionTime = s.now
+		s.conditionReport = conditionReport{conditionTime: s.now}
 	}
 	// A repair collects the marks of former voters until it completes the list.
 	if !s.isVoter() && s.list.IsComplete {

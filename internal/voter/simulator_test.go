@@ -83,6 +83,8 @@ type host struct {
 	// ignoresStatements makes the host's processes act as those of the release before statements.
 	ignoresStatements          bool
 	isolatedUntil, pausedUntil time.Duration
+	// receivedCount counts the requests that have reached the host.
+	receivedCount int
 	// isBehindNAT keeps the host out of the samples of peers. hasStaleRoutes keeps it in them while it is stopped.
 	isBehindNAT, hasStaleRoutes bool
 }
@@ -355,6 +357,7 @@ func (p *process) sendRequest(to peer, request wire.ShardRequest, onAnswer func(
 	}
 	p.transmit(p.host, target, func() {
 		if receiver := target.process; receiver != nil {
+			target.receivedCount++
 			if p.member != nil {
 				delete(s.missingRoutes, [2]*host{target, p.host})
 			}
@@ -430,5 +433,7 @@ func (p *process) signEndorsement(value []byte) identity.Signature { return sign
 func (p *process) verifyEndorsement(endorsement wire.Endorsement, value []byte) bool {
 	return endorsement.Signature == signAs(endorsement.Key, value)
 }
+
+func (p *process) estimateNodeCount() int { return len(p.simulator.hosts) }
 
 func (p *process) lacksFamilyOf(peer) bool { return false }

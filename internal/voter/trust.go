@@ -127,7 +127,7 @@ func (r *replica) isTrusted(from listSource, received *list, attached certificat
 	}
 	// The lists of an upgrade need not share a voter.
 	return isKnownSender || from.isCandidate || r.list.isOfUpgrade() && from.isReachable ||
-		from.isAnswer && r.observer.getCondition() == ConditionNoWriteQuorum || r.addWitness(from, received) >= r.quorumSize
+		from.isAnswer && r.observer.isKnownToLackWriteQuorum() || r.addWitness(from, received) >= r.quorumSize
 }
 
 // isTrustedFirstList needs two sources in different subnets, unless the node knows only one. One of them may have an earlier list.

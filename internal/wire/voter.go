@@ -92,6 +92,9 @@ type ShardRequest struct {
 	PartDigests []uint64 `cbor:"19,keyasint,omitempty"`
 	// ReportsProblem asks the receiver to check the shard, in which the caller has found a quorum missing.
 	ReportsProblem bool `cbor:"20,keyasint,omitempty"`
+	// AlertCondition and AlertAgeMs are a changed ShardAnswer.Condition and its age, which the receiver passes on.
+	AlertCondition uint8  `cbor:"24,keyasint,omitempty"`
+	AlertAgeMs     uint32 `cbor:"25,keyasint,omitempty"`
 	// Certificates are those of List. With NeedsCertificates, the answer has the receiver's although the lists are equal.
 	Certificates      []ListCertificate `cbor:"21,keyasint,omitempty"`
 	NeedsCertificates bool              `cbor:"22,keyasint,omitempty"`
