@@ -45,6 +45,47 @@ That is 43,000 to 78,000 entries a second, against a goal of 100,000. It took 68
 A rolling upgrade of 28 real processes was probed with both releases after 4, 12, 17 and 24 nodes, and gave no wrong answer. With 4, only the old programs
 had names. With 12, neither had. From 17 on, the import was complete within 40 s, and the old programs were refused.
 
+## The round trips of a publication
+
+Under the load of `peak`, publishing took 1.1 to 1.6 s and resolving up to 0.5 s. Timers around each step, on 300 nodes with that scenario's links, churn and overload in virtual time,
+gave these medians for 85 names. Most clients had no list of the shard yet, and each name is resolved directly after its publication.
+
+| Step, ms | Before | The read joins the write; later answers are awaited | Also no relay for the chunk |
+|---|---|---|---|
+| Fetch the list and read the name | 234 | 219 | about the same |
+| Reserve, 2 rounds | 238 | 243 | about the same |
+| Write the entry and read the highest number | 583 | 240 | about the same |
+| Meanwhile, the chunk's receipts | 255 | 216 | 139 |
+| The same, with its mark and records | 425 | 377 | 296 |
+| Reads with a write-back | 114 of 340 | 0 of 255 | |
+| **Publish; resolve** | **1,059; 339** | **858; 217** | **806; 211** |
+
+The surprise was the write-back. A read ended at its first 11 answers, and one of those voters had often got the new entry late, after a lost packet. It now waits as long again for 11 that
+have it, and compares each voter's age of the entry with the delay of that answer instead of the whole round's. The read of the highest number is the write's second round, as that of a reservation already was.
+The simulator checks that a writer whose entry an update has missed sees the update's number, and the mutation `edition_after_write` fails it.
+
+What is left is 6 round trips, and one more for the list. In `put`, the first two overlap the upload.
+
+| Further option | Why not |
+|---|---|
+| Reserve edition 1 beside the first read | It helps only a new name in `catalog add`, and each later edition would leave a useless statement |
+| Send the entry or its chunk after the reservation's first round | With restored voters, an interrupted publication could then take effect after a later one |
+| Write the chunk's mark beside its copies | The records take as long as the mark |
+| One round for each write, if a restarted voter waits longer than a round lasts | Not built. It would save about 0.12 s, and delay every voter's start |
+
+## The rate of a listing
+
+The signature was 55 of an entry's 72 µs. A batch check by a random linear combination accepts other signatures than `crypto/ed25519`, so a reader and a voter could disagree. Instead, each page computes
+a table of multiples for each key with 16 entries or more, and evaluates the same equation without doublings: 46 µs for each of 16 signatures, 29 for 100 and 26 for 2,000. The table does not outlive the page, so there is no cache to bound.
+
+```sh
+lumen devnet --nodes 5 --dir /dev/shm/d    # Stop it, fill it, and start it again.
+go test ./internal/catalog -run FillDevnet -fill-devnet /dev/shm/d -fill-entries 5000000
+time lumen catalog --network /dev/shm/d/network.toml | wc -l
+```
+
+On 8 cores, shared with the 5 nodes, 5 million entries of one key listed at 161,000 and 141,000 a second in 241 MB, against 92,000 in 196 MB before.
+
 ## Decisions
 
 - **The chunk keeps its address,** although no reader looks it up any more, at 2¹⁸ hashes (about 20 ms) for each entry. A loss that takes a majority of the

@@ -25,3 +25,44 @@ new problem it checks the other shards, and alerts 10 peers. They check for them
 ## Results
 
 With 28 real processes on a loaded machine, all 8 remaining nodes reported the loss of all 20 voters at the first poll, 46 s after it. On a5fea08 none did for 21 minutes.
+
+## Late reports after a mass loss (F505)
+
+That design was tested with nodes that were all reachable, and with routing tables that forgot a stopped node at once. `TestEveryNodeReportsALostQuorumAfterAMassLoss`
+stops all 20 voters and 30% of 180 other nodes, of which 30% are behind NAT and get no alert. Such a node depends on the gossip, and each stopped peer that it chose cost 32 s.
+
+| Change, cumulative | Time until the last node reports | Seeds |
+|---|---|---|
+| None | 160 to 342 s | 30 |
+| A check and the gossip ask further peers after 3 s without an answer | 89 to 124 s | 30 |
+| 20 alerts instead of 10; undone | 84 to 124 s | 30 |
+| 2 s instead of 3 | 81 to 123 s, 3 over 120 | 100 |
+| The design below | 57 to 106 s | 100 |
+
+## A voter's load grew with the network (F905)
+
+On 25,000 real processes, the loss of a fifth took the voters' calls from 2,000 a second to 145,000, and to 25,000 to 70,000 two minutes after all nodes had returned. Every node asked
+a voter of every shard with a problem in each interval, and probed all 20 if that one was silent. The table above had rejected that cost for healthy shards, and overlooked it for the others.
+The hedge of 2 s alone would have made it worse, since a busy voter then counts as silent.
+
+| Option | Result |
+|---|---|
+| Each node checks once for each problem | Not built. It is still 5,000 handshakes for each voter at 100,000 nodes |
+| Flood what a voter has signed | Not built. No voter may be left to sign, a signature without a clock can be replayed, and any volunteer can become a voter |
+| Flood the first report | Not built. One broken link alarms the network |
+| The latest probe wins in the gossip | Not built. After a partition the minority's problem is later than what the majority has heard, and would spread |
+| **128 nodes check; a second node confirms; an alert is believed; the gossip needs two peers in a row** | Chosen |
+
+`TestVoterLoadIsIndependentOfTheNetworkSize` cuts off some voters and a tenth of the nodes for 2 minutes, and counts the requests to a remaining voter during those and the next 2. It has one shard,
+so all checks go to that.
+
+| Voters cut off | Before: 160, 640, 2,560 nodes | Now |
+|---|---|---|
+| 2 | 281, 585, 1,976 | 254, 263, 283 |
+| 6 | 308, 929, 3,364 | 274, 338, 362 |
+| 17 | 284, 680, 2,411 | 224, 300, 346 |
+
+In each of the new runs, all nodes were healthy 2 minutes after the end. With reports to 10 peers instead of 3, the last row was 234 and 399 for the first two sizes.
+
+**Costs.** A change of a condition costs every node 10 calls. A dishonest node can make the network report a false problem until the next check, and repeat that every 32 s for each shard and condition.
+So a relayed problem does not count where a lost quorum makes a node trust another list. A node of a large network whose own link is broken no longer finds that out by a check of the voters.

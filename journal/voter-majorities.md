@@ -40,3 +40,27 @@ A majority cannot outlive its own loss. An independent loss of 30% takes 10 of 2
 lists, some shard needs a repair after about half of such losses. 31 seats would give 1% for a shard, but not-found needs all but 4 of them.
 
 After a loss of 5 or more, absent keys time out until the voters return or a repair runs. If they return and one stays away, the substitutes cannot merge for marks before it expires.
+
+## Why no rule ends the repairs (F511)
+
+Take 11 voters A and the other 9, B. In one history, A is cut off, acknowledges an edition, and is then destroyed. In another, A is destroyed before that publication. B and all nodes on its side
+have the same files and messages in both, since the entry's chunk and its records were also saved on A's side. Resolving the name is right in the second and gives an old edition in the first.
+A must accept the write, or the loss of 9 voters would stop it. Waiting does not help, nor does a lease from the rest of the network, because A can acknowledge the edition just before it fails.
+In general, a list of *n* voters cannot both accept writes with *f* of them down and be read after the loss of *n* − *f*.
+
+`go test ./internal/voter -run MeasureIndependentLosses -v -losses -seeds 200` stops each of 80 nodes with a probability of 30%, three times, 16 minutes apart, in one shard.
+
+| | Runs of 200 |
+|---|---|
+| Uploads work after all three | 200 |
+| Names and listings work after all three | 177; 7, 7 and 9 ended at the first, second and third loss |
+| Ended although a majority was left | 0 |
+
+That is 4.0% for a shard and a loss. By calculation, 16 independent lists then survive one such loss with 52%, and all three with 14%. The rest need `network repair`.
+
+| Option, by calculation | A shard, one loss | Some shard of 16, three losses | Why not |
+|---|---|---|---|
+| 20 seats | 4.8% | 91% | |
+| A tie goes to the side with the first voter | 3.3% | 80% | 11 of the 23 runs ended in a tie. It is safe, but changes every quorum of a changing list for little |
+| 31 seats | 1.0% | 37% | Not-found needs all but 4 seats: with each voter 95% available, it would fail 7 times as often |
+| A second list of 61 seats for statements | 0.05% | 2% | The only one that meets the goal. It triples the calls of each resolution and the copies of each log, and needs a second protocol for changes of lists |

@@ -24,4 +24,35 @@
 //  9. Retire. Announce it, and copy everything from and to a majority that counts the voter as down. A
 //     reinstated voter starts as in rule 5.
 //  10. Repair. Reserve the new epoch first, so that no list of an overlapping repair opens.
+//
+// A node that has missed certificates accepts a list that 5 of its voters report or, if those are gone, 5 random
+// peers in a row. A client's first list needs two sources in different subnets, or firstListTimeout without a second
+// one.
+//
+// # Statements
+//
+// A reservation is granted if no voter of the quorum has another statement with that edition or a higher one. A
+// listing reads one log of a quorum, and from the others only what follows the prefixes that it has. Its cursor is a
+// set of prefixes, so it stays valid when voters are replaced; it repeats 4% to 24% of the entries at 50 writes a
+// second in one shard. With 5 to 8 voters a read can have too few to write an entry back, so a completed write adds a
+// commit statement, and with under 5 voters up, an entry without one times out. A voter refuses new statements of a
+// revoked key, but copies those that another voter has accepted. Resolving a name costs each voter about 500 bytes of
+// uplink, and a listing 5% more than its entries.
+//
+// # Files
+//
+// voters.log (journal.go) is read up to its first damaged record, which has the effect of an old disk.
+// statements-X.log (statement_file.go) has the log of shard X, and is synced before voters.log. That file and the
+// checkpoint name a prefix that the log must have; without it, the voter counts in no quorum until it has copied the
+// statements again. A voter that finds damage after its start discards the log.
+//
+// # Tests
+//
+// The mutation tests remove each rule, and expect a failure. -first-seed N repeats a run.
+//
+//	go test ./internal/voter -run RandomFaults -v -timeout 0 -seeds 10000
+//	go test ./internal/voter -run Mutations -v -timeout 0 -mutation-seeds 5000
+//	go test ./internal/voter -run Measure -v -timeout 0 -viral-rate 5000 -listed-entries 5000000
+//	go test ./internal/voter -run '^$' -bench OfOneShard
+//	go test ./cmd/lumen -run LossOfHalf -mass-loss-nodes 200
 package voter
