@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/placement"
 	"github.com/lumen-archive/lumen/internal/wire"
@@ -22,6 +24,8 @@ type transfer struct {
 	// isLate is set once another transfer may replace this one. It goes on, and can still win.
 	isLate     bool
 	isCanceled bool
+	// hedged is closed when a hedge for this transfer may start.
+	hedged chan struct{}
 }
 
 type storeResult struct {
@@ -48,7 +52,7 @@ type round struct {
 	events      chan transferEvent
 	ticker      *time.Ticker
 	startedAt   time.Time
-	hedgeCount  int
+	hedges      *rate.Limiter
 	// hasQueriedSpace is set by excludeFullTargets.
 	hasQueriedSpace bool
 }
@@ -61,6 +65,7 @@ func (w *write) storeOnTargets(ctx context.Context, plan placement.Plan, receipt
 	r := &round{
 		write: w, receiptGoal: receiptGoal, targets: plan.Targets, plan: plan, isPrimary: plan.IsPrimary,
 		events: make(chan transferEvent), ticker: time.NewTicker(progressInterval), startedAt: time.Now(),
+		hedges: rate.NewLimiter(rate.Every(hedgeInterval/maxHedgeCount), maxHedgeCount),
 	}
 	defer r.ticker.Stop()
 	for r.startTransfers(ctx); len(r.transfers) > 0; r.startTransfers(ctx) {
@@ -121,7 +126,7 @@ func (r *round) startTransfers(ctx context.Context) {
 		}
 		r.plan.SeparateTargets(r.listExpectedHolders(), r.targets, missingCount)
 		index, _ := r.findFastestForwarder(r.targets[:min(len(r.targets), missingCount)])
-		t := &transfer{target: r.targets[index], forwarder: via}
+		t := &transfer{target: r.targets[index], forwarder: via, hedged: make(chan struct{})}
 		r.targets = slices.Delete(r.targets, index, index+1)
 		r.startTransfer(ctx, t)
 	}
@@ -187,7 +192,7 @@ func (r *round) startTransfer(ctx context.Context, t *transfer) {
 			result.receipt, result.err = r.uploader.forwardChunk(ctx, via.contact, t.target, r.getStoreRequest())
 		} else {
 			observer := storeObserver{
-				lateDelay: lateDelay, onSent: r.releaseAdmission,
+				lateDelay: lateDelay, onSent: r.releaseAdmission, hedged: t.hedged,
 				onLate:    func() { reportEvent(transferEvent{transfer: t}) },
 				onNearEnd: func() { reportEvent(transferEvent{transfer: t, isNearEnd: true}) },
 			}

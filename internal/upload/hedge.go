@@ -10,9 +10,10 @@ import (
 const (
 	// lateMargin covers the round trips of a copy, a lost packet and the target's sync.
 	lateMargin = 1200 * time.Millisecond
-	// maxHedgeCount bounds the late copies of one round that are hedged, so that hedging
-	// cannot multiply an overload.
+	// A round hedges maxHedgeCount late copies at once, and as many in each hedgeInterval. So hedging cannot multiply
+	// an overload, and no number of slow targets makes a round wait for one of them.
 	maxHedgeCount = 4
+	hedgeInterval = 10 * time.Second
 	// primaryRetryTimeout is how long a round goes back to busy primary nodes. The idle nodes of an
 	// overloaded network are the slow ones, and would slow every later read.
 	primaryRetryTimeout = 20 * time.Second
@@ -36,10 +37,10 @@ func (r *round) estimateLateDelay(target wire.Contact) time.Duration {
 // hedgeTransfer lets another transfer compete with t: to the same target if t's forwarder has
 // delivered nothing yet, and otherwise to the next one. Nobody waits for a repair, so it has no hedges.
 func (r *round) hedgeTransfer(t *transfer) {
-	if t.isLate || !slices.Contains(r.transfers, t) || r.hedgeCount == maxHedgeCount || r.job.IsRepair {
+	if t.isLate || !slices.Contains(r.transfers, t) || r.job.IsRepair || !r.hedges.Allow() {
 		return
 	}
-	r.hedgeCount++
+	close(t.hedged)
 	if via := t.forwarder; via != nil && !via.hasDelivered {
 		r.abandonForwarder(via)
 	}

@@ -41,6 +41,8 @@ type storeObserver struct {
 	// may take beyond that of its bytes.
 	onLate    func()
 	lateDelay time.Duration
+	// hedged is closed when another copy competes with this one, and must not wait for its share of the uplink.
+	hedged <-chan struct{}
 	// onNearEnd is called once, when the target is expected to have the body within forwardLeadTime.
 	onNearEnd func()
 	// onSent is called when the body no longer needs the uplink.
@@ -127,6 +129,9 @@ func (u *Uploader) sendStore(ctx context.Context, target wire.Contact, message t
 		case <-ctx.Done():
 			exchange.Cancel()
 			return identity.Receipt{}, context.Cause(ctx)
+		case <-observer.hedged:
+			observer.hedged = nil
+			releaseUplink()
 		case now := <-ticker.C:
 			progress.recordAcknowledged(exchange.GetAcknowledgedBytes(), u.bodyCount.Load(), now)
 			if progress.acknowledgedAt.Equal(now) && progress.acknowledgedBytes < size {
