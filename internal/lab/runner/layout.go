@@ -48,17 +48,18 @@ func newLayout(t *trace.Trace, machineCount int) (layout, error) {
 	for id, node := range t.Nodes {
 		ordinal := ordinals[node.Role]
 		ordinals[node.Role]++
+		// Each round starts one machine later. Otherwise a property that cycles with the ID, such as
+		// a link's rate, would be equal in all nodes of a machine.
+		round := ordinal / machineCount
+		machine := (ordinal + round) % machineCount
 		var process int
 		switch node.Role {
 		case trace.RoleStorage:
-			// Each round starts one machine later. Otherwise a property that cycles with the ID, such as
-			// the uplink, would be equal in all nodes of a machine.
-			round := ordinal / machineCount
-			process = (firstClientOffset+clientProcessCount+round)*machineCount + (ordinal+round)%machineCount
+			process = (firstClientOffset+clientProcessCount+round)*machineCount + machine
 		case trace.RoleSeeder:
 			process = seederOffset*machineCount + ordinal%machineCount
 		default:
-			process = firstClientOffset*machineCount + ordinal%(clientProcessCount*machineCount)
+			process = (firstClientOffset+round%clientProcessCount)*machineCount + machine
 		}
 		// Subnets start from the process index, so that no two storage nodes share one by accident.
 		l.processes[id], l.subnets[id] = process, process+hostCounts[process]

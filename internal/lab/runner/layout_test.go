@@ -18,17 +18,19 @@ func buildTrace(roles ...trace.Role) *trace.Trace {
 
 func TestLayoutSpreadsPropertiesThatCycleWithTheID(t *testing.T) {
 	const machineCount, period = 8, 4
-	run := buildTrace(slices.Repeat([]trace.Role{trace.RoleStorage}, machineCount*period)...)
-	l, err := newLayout(run, machineCount)
-	if err != nil {
-		t.Fatal(err)
-	}
-	pairs := map[[2]int]bool{}
-	for id := range run.Nodes {
-		pairs[[2]int{l.getMachine(id), id % period}] = true
-	}
-	if len(pairs) != machineCount*period {
-		t.Errorf("%d distinct pairs of machine and ID modulo %d, expected %d", len(pairs), period, machineCount*period)
+	for _, role := range []trace.Role{trace.RoleStorage, trace.RoleClient} {
+		run := buildTrace(slices.Repeat([]trace.Role{role}, machineCount*period)...)
+		l, err := newLayout(run, machineCount)
+		if err != nil {
+			t.Fatal(err)
+		}
+		pairs := map[[2]int]bool{}
+		for id := range run.Nodes {
+			pairs[[2]int{l.getMachine(id), id % period}] = true
+		}
+		if len(pairs) != machineCount*period {
+			t.Errorf("%v: %d distinct pairs of machine and ID modulo %d, expected %d", role, len(pairs), period, machineCount*period)
+		}
 	}
 }
 
