@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// From minLargeTableSize live nodes on, passing signed changes on would cost a home node over 2 kB/s each way.
-	minLargeTableSize = 16 << 10
+	// From minLargeTableSize live nodes on, passing signed changes on would cost a home node over 1 kB/s each way,
+	// and thousands of signature checks when a provider's nodes return.
+	minLargeTableSize = 8 << 10
 	// Only its 20 closest neighbors report a node's departure. With one distributor in maxNodesPerDistributor, 97% of
 	// nodes have one among those, and with the archive's share 99.9%.
 	maxNodesPerDistributor = 6
