@@ -32,7 +32,8 @@ func (n *Node) createDownloader() {
 // StartFetch begins a fetch, and returns the channel that receives its one Result.
 func (n *Node) StartFetch(ctx context.Context, request download.Request) <-chan download.Result {
 	reader, size := n.server.FindChunk(request.Key)
-	if reader == nil || n.config.Controls.BypassOwnCache || request.Validate() != nil || request.Contradicts(size) {
+	hasLocalCopy := reader != nil && !n.config.Controls.BypassOwnCache
+	if !hasLocalCopy || request.Validate() != nil || request.Contradicts(size) {
 		return n.downloader.StartFetch(ctx, request)
 	}
 	results := make(chan download.Result, 1)

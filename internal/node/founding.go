@@ -44,7 +44,11 @@ func takeFoundingToken(dataDirectory string) bool {
 	isValid := len(token) > 0 && bytes.Equal(token, deriveFoundingToken(dataDirectory))
 	// A restoration can bring back the token, and leave the key file alone. Chmod changes that file's version.
 	info, err := os.Stat(keyPath)
-	return disk.SetMarkerFile(disk.OS, tokenPath, false) == nil && isValid && err == nil && os.Chmod(keyPath, info.Mode()) == nil
+	isRemoved := disk.SetMarkerFile(disk.OS, tokenPath, false) == nil
+	if !isValid || !isRemoved || err != nil {
+		return false
+	}
+	return os.Chmod(keyPath, info.Mode()) == nil
 }
 
 // takeFoundingPermit returns nil unless this storage node may found the network.

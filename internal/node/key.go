@@ -29,10 +29,3 @@ func CreateKey(dataDirectory string) (identity.KeyPair, error) {
 func MarkKeyUsed(dataDirectory string) error {
 	return disk.SetMarkerFile(disk.OS, filepath.Join(dataDirectory, unusedKeyFileName), false)
 }
-
-// claimFirstRun reports whether no node has run with key before, and so returns true at most once.
-func (n *Node) claimFirstRun(key identity.PublicKey) bool {
-	unusedKey, err := disk.ReadFile(disk.OS, n.config.getDataPath(unusedKeyFileName))
-	// A release without voters leaves the file in place, but creates the store.
-	return err == nil && MarkKeyUsed(n.config.DataDirectory) == nil && string(unusedKey) == key.String() && n.store.IsNew()
-}

@@ -20,6 +20,7 @@ type replicaServices struct {
 	uploader *upload.Uploader
 	repair   *repair.Service
 	evidence saveEvidence
+	saver    chunkSaver
 	rebuild  *rebuild.Service
 
 	repairReplyBytes atomic.Int64
@@ -31,6 +32,7 @@ func (n *Node) createMaintenance() {
 	n.uploader = upload.NewUploader(n.endpoint, n.finder, upload.Controls{
 		DisableSpillover: config.Controls.DisableSpillover, DisableForwarding: config.Controls.DisableForwarding,
 	})
+	n.saver = chunkSaver{uploader: n.uploader, voters: n.voters}
 	n.evidence = saveEvidence{
 		voters: n.voters, authorizer: n.authorizer, bindContext: n.bindContext, logger: config.Logger,
 		confirmReplica: func(ctx context.Context, key chunk.Key, candidate wire.Contact) error {

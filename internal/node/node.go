@@ -31,9 +31,6 @@ type Node struct {
 	localReader    *localReader
 	authorizations *authorizationFinder
 
-	// isFirstRun means that no node has run with this node's key before.
-	isFirstRun bool
-
 	problemSources []func() []Problem
 	// pendingWorkers start once every service exists.
 	pendingWorkers []func(context.Context)
@@ -74,7 +71,9 @@ func (n *Node) open() error {
 }
 
 func (n *Node) startServices() {
-	n.isFirstRun = n.store != nil && n.claimFirstRun(n.endpoint.Self.KeyPair.Public())
+	if n.store != nil {
+		_ = MarkKeyUsed(n.config.DataDirectory) // Only earlier releases read the marker.
+	}
 	n.revocationExchange = newRevocationExchange(n.revocations, n.config.Network, n.endpoint)
 	n.createCarriers()
 	n.createRecords()

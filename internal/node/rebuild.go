@@ -30,7 +30,7 @@ func (n *Node) GetRebuildStats() rebuild.Stats { return n.rebuild.GetStats() }
 
 // storeRebuiltChunk also tries to write the chunk's mark, which an interrupted upload has not.
 func (n *Node) storeRebuiltChunk(ctx context.Context, data []byte, authorization identity.Authorization) error {
-	saved, err := n.saveAsRepair(ctx, data, authorization)
+	saved, err := n.saver.saveAsRepair(ctx, data, authorization)
 	if err == nil {
 		_ = n.evidence.markSaved(ctx, saved.Key, authorization) // The replicas do not depend on it.
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/records"
 	"github.com/lumen-archive/lumen/internal/upload"
+	"github.com/lumen-archive/lumen/internal/voter"
 )
 
 // SaveChunk returns once 5 other nodes have signed for data, readers can find them, and no reader
@@ -22,12 +23,16 @@ func (n *Node) SaveChunk(ctx context.Context, data []byte, publisher *identity.P
 
 // SaveChunkWhenReady implements ingest.EarlySaver.
 func (n *Node) SaveChunkWhenReady(ctx context.Context, data []byte, publisher *identity.Publisher, waitUntilReady func() error) (upload.Result, error) {
-	return n.saveChunk(ctx, data, func(key chunk.Key) identity.Authorization { return publisher.Authorize(n.config.Network.ID, key) }, waitUntilReady)
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	return n.saver.saveChunk(ctx, data, func(key chunk.Key) identity.Authorization { return publisher.Authorize(n.config.Network.ID, key) }, waitUntilReady)
 }
 
 // SaveAuthorizedChunk is SaveChunk for a caller that keeps the publisher's key to itself.
 func (n *Node) SaveAuthorizedChunk(ctx context.Context, data []byte, authorization identity.Authorization) (upload.Result, error) {
-	return n.saveChunk(ctx, data, func(chunk.Key) identity.Authorization { return authorization }, nil)
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	return n.saver.saveChunk(ctx, data, func(chunk.Key) identity.Authorization { return authorization }, nil)
 }
 
 // FindRecordedAuthorization returns the authentic authorization in the provider records of key, or nil.
@@ -51,24 +56,28 @@ func (n *Node) RestoreChunk(ctx context.Context, data []byte, authorization iden
 	case !isMarked || !n.authorizations.isAuthentic(key, authorization):
 		return upload.Result{}, &upload.RefusedError{Key: key, Cause: upload.CauseUnauthorized, Reason: "it was never saved with this authorization, so it needs a publisher key"}
 	}
-	return n.saveAsRepair(ctx, data, authorization)
+	return n.saver.saveAsRepair(ctx, data, authorization)
 }
 
-func (n *Node) saveAsRepair(ctx context.Context, data []byte, authorization identity.Authorization) (upload.Result, error) {
-	return n.uploader.Save(ctx, upload.Job{
+// chunkSaver orders the writes of a chunk's replicas and of its mark.
+type chunkSaver struct {
+	uploader *upload.Uploader
+	voters   *voter.Service
+}
+
+func (s chunkSaver) saveAsRepair(ctx context.Context, data []byte, authorization identity.Authorization) (upload.Result, error) {
+	return s.uploader.Save(ctx, upload.Job{
 		Key: chunk.Sum(data), Size: len(data), Data: data, Authorization: authorization, Goal: placement.Goal{Count: placement.ReplicaCount}, IsRepair: true,
 	})
 }
 
-func (n *Node) saveChunk(ctx context.Context, data []byte, authorize func(chunk.Key) identity.Authorization, waitUntilReady func() error) (upload.Result, error) {
-	ctx, cancel := n.bindContext(ctx)
-	defer cancel()
+func (s chunkSaver) saveChunk(ctx context.Context, data []byte, authorize func(chunk.Key) identity.Authorization, waitUntilReady func() error) (upload.Result, error) {
 	key := chunk.Sum(data)
 	authorization := authorize(key)
-	n.voters.PrepareWrite(key)
+	s.voters.PrepareWrite(key)
 	var founding, marks errgroup.Group
 	founding.Go(func() error {
-		if err := n.voters.WaitUntilFounded(ctx); err != nil {
+		if err := s.voters.WaitUntilFounded(ctx); err != nil {
 			return newVoterError(ctx, upload.Result{Key: key}, err)
 		}
 		return nil
@@ -80,11 +89,11 @@ func (n *Node) saveChunk(ctx context.Context, data []byte, authorize func(chunk.
 	} else if err := founding.Wait(); err != nil {
 		return upload.Result{}, err
 	}
-	result, err := n.uploader.Save(ctx, upload.Job{
+	result, err := s.uploader.Save(ctx, upload.Job{
 		Key: key, Size: len(data), Data: data, Authorization: authorization,
 		Goal: placement.Goal{Count: placement.ReplicaCount}, WaitUntilReady: waitUntilReady,
 		// The mark follows the receipts, so a network repair finds the chunk of every mark that it discards.
-		OnReceipts: func() { marks.Go(func() error { return n.voters.WriteMark(ctx, key, authorization) }) },
+		OnReceipts: func() { marks.Go(func() error { return s.voters.WriteMark(ctx, key, authorization) }) },
 	})
 	if err != nil {
 		return upload.Result{}, err
