@@ -96,7 +96,8 @@ func (t *presenceTracker) getIntervalLocked(holder *presence) time.Duration {
 	// A co-holder that returns with an empty disk tells nobody. Unless the routing table will show its
 	// return, only probes do, and they matter for as long as its replicas count.
 	isReturnVisible := holder.lastAddress.IsValid() && holder.membership.isCovered
-	if holder.isCoholder && !isReturnVisible && !holder.isOutdated && absence < t.config.AbsenceTimeout {
+	isCountedCoholder := holder.isCoholder && !holder.isOutdated && absence < t.config.AbsenceTimeout
+	if isCountedCoholder && !isReturnVisible {
 		interval = min(interval, t.config.GetScanInterval()*3/2)
 	}
 	if peerCount > maxFrequentPeers {

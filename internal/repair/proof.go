@@ -62,7 +62,8 @@ func (s *surveyor) examineHolder(ctx context.Context, key chunk.Key, holder surv
 		holder.contact = route
 		hasAnswered = true
 		// A relayed denial may be the relay's own, and the relay may be what is outdated, so other relays are asked too.
-		return route.Via == nil || holder.status == Verified || depth == claimDepth && holder.status != Unverified
+		isFinalViaRelay := holder.status == Verified || depth == claimDepth && holder.status != Unverified
+		return route.Via == nil || isFinalViaRelay
 	})
 	holder.hasTimedOut = holder.hasTimedOut || !hasAnswered
 	if !hasAnswered && depth > claimDepth && ctx.Err() == nil {

@@ -146,7 +146,8 @@ func (p *rebalancePass) moveReplicas(ctx context.Context) (isComplete bool) {
 			*p.cursor = location
 			break
 		}
-		if p.store.GetUsage().UsedBytes <= p.targetBytes || failureCount == maxMoveFailures || p.store.IsPaused() || ctx.Err() != nil {
+		isInterrupted := p.store.IsPaused() || ctx.Err() != nil
+		if isInterrupted || failureCount == maxMoveFailures || p.store.GetUsage().UsedBytes <= p.targetBytes {
 			break
 		}
 		coholders, isKnown := p.assessor.listPresentCoholders(key)

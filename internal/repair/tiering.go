@@ -64,7 +64,8 @@ func (t *tiering) promoteReplicas(ctx context.Context, popular map[chunk.Key]str
 }
 
 func (t *tiering) evictReplicas(ctx context.Context) {
-	for missCount := 0; missCount < maxEvictionMisses && t.getFreeRatio() < placement.EvictionEndRatio && t.mayMoveReplicas() && ctx.Err() == nil; {
+	shouldEvict := func() bool { return t.getFreeRatio() < placement.EvictionEndRatio && t.mayMoveReplicas() }
+	for missCount := 0; missCount < maxEvictionMisses && shouldEvict() && ctx.Err() == nil; {
 		job, isFound := t.chooseEviction()
 		switch {
 		case !isFound:
