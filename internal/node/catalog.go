@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
@@ -20,10 +19,9 @@ import (
 
 // catalogServices keep the catalog and the takedowns.
 type catalogServices struct {
-	catalog   *catalog.Service
-	takedowns *takedown.Service
-	// pageReservations has the capacity maxPageDebt, in nanoseconds.
-	pageReservations *semaphore.Weighted
+	catalog     *catalog.Service
+	takedowns   *takedown.Service
+	pageLimiter pageLimiter
 }
 
 func (n *Node) createCatalog() {
@@ -33,7 +31,7 @@ func (n *Node) createCatalog() {
 		config.Table = n.providers
 	}
 	n.catalog = catalog.NewService(config)
-	n.pageReservations = semaphore.NewWeighted(int64(maxPageDebt))
+	n.pageLimiter = newPageLimiter(&n.endpoint.Transport.DownloadCap)
 	n.createTakedowns()
 }
 
@@ -43,10 +41,6 @@ func (n *Node) newStatementRules() voter.StatementRules {
 	rules.Rebuild = func(ctx context.Context, request voter.RebuildRequest) error { return n.catalog.Rebuild(ctx, request) }
 	rules.Recover = func(ctx context.Context, request voter.RecoveryRequest) error { return n.catalog.Recover(ctx, request) }
 	return rules
-}
-
-func (n *Node) mergePeerRevocations(ctx context.Context, peer wire.Contact) (hasAnswered bool) {
-	return len(n.exchangeRevocations(ctx, []wire.Contact{peer})) > 0
 }
 
 // wrapTimeout reports a failure of other nodes as download.ErrTimeout, unless ctx has ended.
@@ -74,7 +68,7 @@ func (n *Node) ReadCatalogPage(ctx context.Context, request catalog.PageRequest)
 	defer cancel()
 	// The pages of one name are small, and a denylist that needs them must not queue behind listings.
 	if request.Subject == nil {
-		release, err := n.admitCatalogPage(ctx)
+		release, err := n.pageLimiter.admitPage(ctx)
 		if err != nil {
 			return catalog.Page{}, err
 		}

@@ -5,9 +5,12 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/rpc"
+	"github.com/lumen-archive/lumen/internal/transport"
 )
 
 const (
@@ -18,11 +21,21 @@ const (
 	pageReservationTimeout = 5 * time.Second
 )
 
-// admitCatalogPage waits until the download cap allows another page. Answers arrive as a burst of unknown size,
+// pageLimiter paces the reads of catalog pages by the download cap.
+type pageLimiter struct {
+	downloadCap *transport.DownloadCap
+	// reservations has the capacity maxPageDebt, in nanoseconds.
+	reservations *semaphore.Weighted
+}
+
+func newPageLimiter(downloadCap *transport.DownloadCap) pageLimiter {
+	return pageLimiter{downloadCap: downloadCap, reservations: semaphore.NewWeighted(int64(maxPageDebt))}
+}
+
+// admitPage waits until the download cap allows another page. Answers arrive as a burst of unknown size,
 // so it reserves the cost of a full page until release. The wait counts as progress for the caller's timeout.
-func (n *Node) admitCatalogPage(ctx context.Context) (release func(), err error) {
-	downloadCap := &n.endpoint.Transport.DownloadCap
-	cost := int64(min(downloadCap.GetCost(catalog.FullPageBytes), maxPageDebt))
+func (l pageLimiter) admitPage(ctx context.Context) (release func(), err error) {
+	cost := int64(min(l.downloadCap.GetCost(catalog.FullPageBytes), maxPageDebt))
 	if cost == 0 {
 		return func() {}, nil
 	}
@@ -33,11 +46,11 @@ func (n *Node) admitCatalogPage(ctx context.Context) (release func(), err error)
 			rpc.ReportProgress(ctx)
 		}
 	}()
-	if n.pageReservations.Acquire(ctx, cost) != nil {
+	if l.reservations.Acquire(ctx, cost) != nil {
 		return nil, context.Cause(ctx)
 	}
-	releaseOnce := sync.OnceFunc(func() { n.pageReservations.Release(cost) })
-	downloadCap.Wait(ctx, 0)
+	releaseOnce := sync.OnceFunc(func() { l.reservations.Release(cost) })
+	l.downloadCap.Wait(ctx, 0)
 	if ctx.Err() != nil {
 		releaseOnce()
 		return nil, context.Cause(ctx)

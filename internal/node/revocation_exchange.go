@@ -223,7 +223,3 @@ func encodeRevocationAnswer(request *wire.MergeRevocations, current, saved *iden
 	answer := &wire.MergeRevocations{IsPaged: true, KnownIDs: current.ListIDs(), SavedDigest: saved.Digest()}
 	return wire.EncodeWithBody(answer, current.EncodePage(request.KnownIDs), transport.ClassMaintenance)
 }
-
-func (n *Node) exchangeRevocations(ctx context.Context, targets []wire.Contact) []wire.Contact {
-	return n.revocationExchange.exchangeRevocations(ctx, targets)
-}

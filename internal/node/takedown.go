@@ -24,7 +24,7 @@ const (
 func (n *Node) createTakedowns() {
 	config := takedown.Config{
 		Network: n.config.Network, Endpoint: n.endpoint, Finder: n.finder, Authorizer: n.authorizer,
-		MergeRevocations: n.mergePeerRevocations, FindRecipients: n.findRecipients, IsStorageNode: n.store != nil, Logger: n.config.Logger,
+		MergeRevocations: n.revocationExchange.mergePeerRevocations, FindRecipients: n.findRecipients, IsStorageNode: n.store != nil, Logger: n.config.Logger,
 	}
 	switch {
 	case n.store != nil:
