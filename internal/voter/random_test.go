@@ -121,11 +121,12 @@ func runSeeds(t *testing.T, run func(seed uint64) error) {
 	}
 }
 
-func TestRandomFaults(t *testing.T) {
+// runCountedSeeds is runSeeds that logs the sums of the counts of all runs.
+func runCountedSeeds(t *testing.T, run func(seed uint64) *randomRun) {
 	var mu sync.Mutex
 	totals := make(map[string]int)
 	runSeeds(t, func(seed uint64) error {
-		r := runSeed(seed)
+		r := run(seed)
 		mu.Lock()
 		defer mu.Unlock()
 		for name, count := range r.counts {
@@ -135,6 +136,8 @@ func TestRandomFaults(t *testing.T) {
 	})
 	t.Logf("%d seeds: %v", *seedCount, totals)
 }
+
+func TestRandomFaults(t *testing.T) { runCountedSeeds(t, runSeed) }
 
 func (c *checker) describeHosts() (text string) {
 	for _, h := range c.listHosts(func(h *host) bool { return h.isRunning() && h.getShard().isVoter() }) {

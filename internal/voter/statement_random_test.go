@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -384,17 +383,4 @@ func (s *simulator) upgradeJournal(h *host) {
 	}
 }
 
-func TestStatementsUnderRandomFaults(t *testing.T) {
-	var mu sync.Mutex
-	totals := make(map[string]int)
-	runSeeds(t, func(seed uint64) error {
-		r := runStatementSeed(seed)
-		mu.Lock()
-		defer mu.Unlock()
-		for name, count := range r.counts {
-			totals[name] += count
-		}
-		return r.failure
-	})
-	t.Logf("%d seeds: %v", *seedCount, totals)
-}
+func TestStatementsUnderRandomFaults(t *testing.T) { runCountedSeeds(t, runStatementSeed) }
