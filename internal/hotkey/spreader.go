@@ -59,8 +59,10 @@ type Spreader struct {
 	pullCount, openOfferCount int
 }
 
+// readerID has either a caller, or the wire.Get.ReaderTag of a reader behind a relay.
 type readerID struct {
 	caller identity.NodeID
+	tag    uint32
 	key    chunk.Key
 }
 
@@ -136,7 +138,13 @@ func (s *Spreader) isArrivalLocked(caller identity.NodeID, get *wire.Get, size i
 	if get.RemainingBytes == chunk.BlockSize {
 		return false
 	}
-	id := readerID{caller, get.Key}
+	// Each new relay counts too: readers add relays while they wait, and a copy spares every relayed byte a hop.
+	isNewCaller := s.recordReaderLocked(readerID{caller: caller, key: get.Key}, now)
+	isNewTag := get.ReaderTag != 0 && s.recordReaderLocked(readerID{tag: get.ReaderTag, key: get.Key}, now)
+	return isNewCaller || isNewTag
+}
+
+func (s *Spreader) recordReaderLocked(id readerID, now time.Time) (isNew bool) {
 	askedAt, _ := s.askedAt.Peek(id)
 	s.askedAt.Add(id, now)
 	return now.Sub(askedAt) > popularityWindow

@@ -3,6 +3,7 @@ package nat
 import (
 	"bytes"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,6 +29,8 @@ type testNode struct {
 	relay   *Relay
 	// listed is the node's answer to FIND_NODE.
 	listed wire.Contacts
+	// readerTag is that of the last GET.
+	readerTag atomic.Uint32
 }
 
 func startNode(t *testing.T, conn udp.Conn, listed ...*testNode) *testNode {
@@ -45,7 +48,8 @@ func startNode(t *testing.T, conn udp.Conn, listed ...*testNode) *testNode {
 	node.relay = NewRelay(endpoint, placement.NewMap(endpoint.Table))
 	rpc.Handle(endpoint, func(request *rpc.Request, ping *wire.Ping) { endpoint.AnswerPing(request, ping, wire.Pong{}) })
 	rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.FindNode) { request.Reply(&wire.Peers{Contacts: node.listed}) })
-	rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.Get) {
+	rpc.Handle(endpoint, func(request *rpc.Request, get *wire.Get) {
+		node.readerTag.Store(get.ReaderTag)
 		request.Send(wire.EncodeWithBody(&wire.Data{}, testBlock, transport.ClassRead))
 	})
 	rpc.Handle(endpoint, func(request *rpc.Request, _ *wire.Store) {
@@ -76,6 +80,28 @@ func (node *testNode) attachTo(t *testing.T, relay *testNode) wire.Contact {
 	route.Address = netip.AddrPort{}
 	route.Via = &relay.contact
 	return route
+}
+
+// F885
+func TestRelaysGiveEachReaderItsOwnTag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		links := netem.NewTestNetwork(t)
+		holder := startEmulatedNode(t, links, netem.NATStrict)
+		routes := []wire.Contact{holder.attachTo(t, startEmulatedNode(t, links, netem.NATNone)), holder.attachTo(t, startEmulatedNode(t, links, netem.NATNone))}
+		var tags []uint32
+		for range 2 {
+			reader := startEmulatedNode(t, links, netem.NATStrict)
+			for _, route := range routes {
+				if _, err := reader.CallWithBody(t.Context(), route, wire.Encode(&wire.Get{BlockCount: 1, ReaderTag: 1}), &wire.Data{}, chunk.BlockSize); err != nil {
+					t.Fatal(err)
+				}
+				tags = append(tags, holder.readerTag.Load())
+			}
+		}
+		if tags[0] != tags[1] || tags[1] == tags[2] || tags[2] != tags[3] {
+			t.Errorf("2 readers got the tags %v through 2 relays, expected one tag for each reader", tags)
+		}
+	})
 }
 
 func TestRelayForwardsOnlyPermittedTypesToAttachedNodes(t *testing.T) {

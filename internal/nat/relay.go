@@ -3,6 +3,7 @@ package nat
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"math"
@@ -251,10 +252,9 @@ func (r *Relay) admitRead(c *relayedCall) *wire.Reject {
 	downloadCap := &r.endpoint.Transport.DownloadCap
 	capRate := uint32(min(downloadCap.GetRate(), math.MaxUint32))
 	c.request.LimitRate(min(cmp.Or(get.MaxRate, capRate), cmp.Or(capRate, get.MaxRate)))
-	if get.MaxRate != 0 {
-		get.MaxRate = 0
-		c.message = wire.Encode(&get)
-	}
+	get.MaxRate = 0
+	get.ReaderTag = binary.BigEndian.Uint32(c.request.Caller.ID[:])
+	c.message = wire.Encode(&get)
 	c.message.Class = transport.ClassRead
 	c.maxResponseBody = get.GetMaxBodySize()
 	c.priority = get.GetPriority()

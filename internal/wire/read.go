@@ -51,6 +51,8 @@ type Get struct {
 	// MaxDelayMs, if not 0, says that the caller has another source, and prefers a rejection to a range that
 	// waits longer than this for the disk or behind other readers.
 	MaxDelayMs uint16 `cbor:"16,keyasint,omitempty"`
+	// ReaderTag is set by a relay, so that a holder behind NAT can count its readers. All relays give a reader the same one.
+	ReaderTag uint32 `cbor:"22,keyasint,omitempty"`
 }
 
 // GetMaxDelay returns MaxDelayMs, or the longest duration if that is not set.
