@@ -113,7 +113,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [put-and-get-speed](put-and-get-speed.md): what the safety checks cost those two commands.
 - [gateway](gateway.md): verified, ordered bytes over HTTP.
 - [name-ranges](name-ranges.md): one rule that keeps clients from joining two editions.
-- [package-splits](package-splits.md): splitting `files` and the root package.
+- [package-splits](package-splits.md): splitting `files`, the root package, `Node` and `repair.Service`.
 
 ## The cost of a node
 

@@ -29,3 +29,19 @@ The boundaries came from a type-checked list of the references between the candi
 - **Tests reach the public API through `backend.NewPublicClient`.** They need a `lumen.Client` on an emulated node.
   An exported constructor would have widened the API, and `type Client backend.Client` would have put an internal
   type into its documentation. `archivetest` wraps the hook.
+
+## `Node` and `repair.Service`
+
+Both had been divided into short files, and had grown nonetheless: any method could use any field, and `monitor`, `tiering` and
+`rebalancePass` embedded the whole service. Each mechanism is now a struct that gets what it uses.
+
+| Type | Methods at a5fea08 | Before | After | Of those, exported |
+|---|---|---|---|---|
+| `node.Node` | 141 | 167 | 96 | 49 |
+| `repair.Service` | 96 | 104 | 27 | 18 |
+
+- **`Node` stays large.** Its exported methods are the interfaces of the backend and the testbed, and most others create one service.
+- **Services that refer to each other are bound late,** by closures: the downloader is created before the server, and the provider table before repair.
+- **`copier` and `handoffSender` still have over ten dependencies each.** A copy reads, surveys, uploads, announces and marks, and their tests still need a network.
+  `localReader`, `trafficMeter`, `rewriterAdmission` and `assessor` have tests without one.
+- **The split showed one unread field,** `isFirstRun`. Only earlier releases read its marker file.
