@@ -48,3 +48,14 @@ delay forced, it admits about 90 readers, handshakes and answers take three quar
 | The holder is unchanged. A reported crowd extends the timeout of admitted and queued readers, and failed dials are repeated (chosen) | 3 of 64 | 0 of 192 |
 
 The forced failures that remain are `holders_busy`, after few rejections. The longest wait of the 192 runs was 59 of the 60 s allowed.
+
+### Slack for admitted readers
+
+With the holder's estimate frozen for 3 s after the fall, 1 of 6 runs had timeouts. Those readers still had the header's report of no other reader.
+They ask for a new one after 15 s of silence, but a loss probe with a few bytes of the body ended the silence without restarting the timeout. The age of the report now decides.
+
+The extension was also bounded by one timeout, whatever the crowd. It may now last as long as the holder needs for one block to each reader, by its own report, up to three timeouts.
+A holder with a fast uplink gains nothing, and a stopped one fails the next request for a report.
+
+Each waiting reader also searched for the four dead holders every 4 s, since 15 s without a block made that urgent. Only the time that is left until the timeout now does.
+`FIND_NODE` fell from about 19,000 to 6,000 a run, and the bytes sent from 30 to 21 for each of the 10 kB delivered. Over half of the rest is initiations to the dead holders.

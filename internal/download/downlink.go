@@ -320,7 +320,13 @@ func (d *downlink) getBurstTolerance() float64 { return float64(maxJitter) / flo
 // faster would overflow a short queue, and after an overflow the sources divide the capacity. The limit
 // fades with the congestion, or it would hide a faster link.
 func (d *downlink) getSenderLimit(p *path) uint32 {
+	if p.isOnTrial() {
+		return 0
+	}
 	share := float64(p.outstandingBytes) / float64(max(d.outstandingBytes, 1))
+	if p.outstandingBytes == 0 {
+		share = 1 // The limit of a probe also applies to the ranges that its receiver relays.
+	}
 	if l := &d.lossLimiter; l.isActive() {
 		rate := l.linkRate / transport.PayloadRatio / (1 - l.baseRatio)
 		if float64(d.outstandingBytes) > 2*l.linkRate*p.getLatency().Seconds()+2*chunk.BlockSize {

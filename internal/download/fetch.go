@@ -159,6 +159,7 @@ func (f *fetch) tick(now time.Time) {
 			x.checkDeadlines(now)
 		}
 	}
+	f.clock.rotationTime = max(f.clock.rotationTime, f.estimateRotationTime())
 	f.clock.addTime(elapsed, f.classifyWait(now))
 	if f.isBehindOwnStream(previousTickAt) {
 		f.clock.restartWait()
@@ -168,6 +169,10 @@ func (f *fetch) tick(now time.Time) {
 		f.finish(now, nil, f.createTimeoutError())
 	}
 	f.advance(now)
+	if f.phase == phaseRunning {
+		f.cancelSlowRanges(now)
+		f.startTrial(now)
+	}
 }
 
 func (f *fetch) requestAbsenceCheck() { f.engine.emit(confirmAbsence{f}) }

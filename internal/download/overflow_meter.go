@@ -28,9 +28,10 @@ type overflowMeter struct {
 	// start and end are the first and the latest gap of the run.
 	start, end, previous arrivals
 	gapCount             int
-	// sampleEnd is the end of the latest of the samples, which are rates.
-	sampleEnd arrivals
-	samples   []float64
+	// lastDrop is the latest gap that has continued a run.
+	lastDrop arrivals
+	// samples are rates.
+	samples []float64
 }
 
 // observeArrivals reports whether current completes a sample. With isExplained, loss is not the link's.
@@ -48,12 +49,12 @@ func (m *overflowMeter) observeArrivals(current arrivals, isExplained bool) bool
 		return false
 	}
 	m.gapCount++
+	m.lastDrop = current
 	if m.gapCount < minSampleGaps || runLosses < minSampleLosses || current.lastAt-m.start.lastAt < minSampleDuration {
 		return false
 	}
 	m.samples = append(m.samples[max(len(m.samples)+1-overflowSampleCount, 0):], current.computeRate(m.start, 0))
 	m.start, m.gapCount = current, 0
-	m.sampleEnd = current
 	return true
 }
 
@@ -66,11 +67,11 @@ func (m *overflowMeter) getRate() float64 {
 	return slices.Sorted(slices.Values(m.samples))[len(m.samples)/2]
 }
 
-// isRefuted reports whether far more has arrived since the latest sample than its rate allows.
+// isRefuted reports whether far more has arrived since lastDrop than its rate allows.
 func (m *overflowMeter) isRefuted() bool {
-	elapsed := m.previous.lastAt - m.sampleEnd.lastAt
+	elapsed := m.previous.lastAt - m.lastDrop.lastAt
 	if len(m.samples) == 0 || elapsed > maxRefutationDelay {
 		return false
 	}
-	return float64(m.previous.byteCount-m.sampleEnd.byteCount) > refutingGain*m.getRate()*elapsed.Seconds()+chunk.BlockSize
+	return float64(m.previous.byteCount-m.lastDrop.byteCount) > refutingGain*m.getRate()*elapsed.Seconds()+chunk.BlockSize
 }

@@ -52,16 +52,23 @@ type path struct {
 	sampledAt time.Time
 	// latestRate is the latest sample by itself.
 	latestRate float64
+	// hasBeenFast is set once a block or more has arrived faster than minDirectRate.
+	hasBeenFast bool
 	// uplinkRate is the node's reported uplink, or 0, and flowCount its number of other readers.
 	uplinkRate, flowCount float64
+	reportedAt            time.Time
 	// maxRate is the latest wire.Get.MaxRate.
 	maxRate uint32
 	// losses are those of its session. lossyAt is when they were last above maxRandomLossRatio, and
 	// witnessedAt when it last served as a witness for sourceLoss.
 	losses               lossWindow
 	lossyAt, witnessedAt time.Time
+	// overflowedAt is when it had also lost minSampleLosses packets, which is more than a random burst.
+	overflowedAt time.Time
 	// cleanPacketCount counts the packets since its latest loss.
 	cleanPacketCount int64
+	// trialEndBytes is its receivedBytes at the end of its latest trial.
+	trialEndBytes int64
 
 	openCount        int
 	outstandingBytes int
@@ -136,6 +143,7 @@ func (p *path) getOfferedRate() float64 { return p.uplinkRate / (1 + p.flowCount
 // late that its uplink has fallen, and never that it loses packets, so with such signs a report only lowers the rate.
 func (p *path) applyReport(now time.Time, report wire.LoadReport, spareRate uint32, isLate bool) {
 	offeredRate := float64(spareRate)
+	p.reportedAt = now
 	p.uplinkRate = float64(report.UplinkRate)
 	if p.uplinkRate > 0 {
 		p.flowCount = report.GetFlowCount()
@@ -155,6 +163,7 @@ func (p *path) applyReport(now time.Time, report wire.LoadReport, spareRate uint
 func (p *path) addRateSample(now time.Time, byteCount int64, duration time.Duration, isLowerBound bool) {
 	p.sampledAt = now
 	p.latestRate = float64(byteCount) / max(duration, time.Millisecond).Seconds()
+	p.hasBeenFast = p.hasBeenFast || byteCount >= chunk.BlockSize && p.latestRate > minDirectRate
 	rate := (p.rate*rateAveragingTime.Seconds() + float64(byteCount)) / (rateAveragingTime + duration).Seconds()
 	if rate > p.rate || !isLowerBound {
 		p.rate = max(rate, minPathRate)

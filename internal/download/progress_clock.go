@@ -8,6 +8,8 @@ const (
 	// maxTickGap is above the interval of a CPU-bound process's ticks. The rest of a longer gap is a pause of
 	// the process, in which no source could have delivered.
 	maxTickGap = 2 * time.Second
+	// A wait extends the timeout by its own length, or by the rotation of a crowd of up to maxExtensionFactor times that.
+	maxExtensionFactor = 3
 )
 
 // waitCause decides how time without a block counts.
@@ -40,6 +42,8 @@ type progressClock struct {
 	stallTime, directStallTime time.Duration
 	// waitTime is the part of stallTime that counts toward the timeout, and backlogTime and crowdTime its parts that extend it.
 	waitTime, backlogTime, crowdTime time.Duration
+	// rotationTime is the greatest fetch.estimateRotationTime during waitTime.
+	rotationTime time.Duration
 	// idleTime is all the time since the last block. cpuBoundTime and dialTime are the parts that explain a timeout.
 	idleTime, cpuBoundTime, dialTime time.Duration
 }
@@ -98,12 +102,19 @@ func (c *progressClock) restartWait() {
 	c.waitTime = 0
 	c.backlogTime = 0
 	c.crowdTime = 0
+	c.rotationTime = 0
 }
 
-// hasExpired bounds the extension, because a source that withholds the chunk looks the same.
-func (c *progressClock) hasExpired() bool {
-	return c.waitTime-min(c.backlogTime+c.crowdTime, c.timeout) > c.timeout
+// getRemainingTime bounds the extension, because a source that withholds the chunk looks the same.
+func (c *progressClock) getRemainingTime() time.Duration {
+	maxExtension := min(max(c.rotationTime, c.timeout), maxExtensionFactor*c.timeout)
+	return c.timeout + min(c.backlogTime+c.crowdTime, maxExtension) - c.waitTime
 }
+
+func (c *progressClock) hasExpired() bool { return c.getRemainingTime() < 0 }
+
+// isNearTimeout stays false while the fetch advances in a holder's queue, however long it has had no block.
+func (c *progressClock) isNearTimeout() bool { return c.getRemainingTime() < c.timeout/2 }
 
 func (c *progressClock) isStalled() bool { return c.stallTime > min(stallThreshold, c.timeout/4) }
 

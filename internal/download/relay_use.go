@@ -54,7 +54,7 @@ func (f *fetch) needsRelayedWitness(relayed *source) bool {
 // need not explain. Those cost about as much as a relay, and would count as sufficient at the rate that their loss leaves.
 func (f *fetch) hasOnlyLossySources() (isLossy bool) {
 	d := &f.engine.downlink
-	hasEvidence := d.isCollapsed() || f.clock.tickedAt.Sub(d.sourceLoss.witnessedAt) < refutationTTL
+	hasEvidence := d.isCollapsed() || f.clock.tickedAt.Sub(d.sourceLoss.witnessedAt) < refutationTTL || f.needsRelayedTrial()
 	if !hasEvidence || f.isHot || f.isThrottled() {
 		return false
 	}

@@ -117,7 +117,7 @@ func (l *locator) improveRoutes(now time.Time) {
 	if n.host.dialDelay > 0 && !l.demand.clock.risksTimeout() {
 		freeCount = 1
 	}
-	isUrgent := l.demand.supply.level == supplyNone && !slices.ContainsFunc(l.sources, l.transfer.canServe) || l.demand.clock.stallTime > l.demand.clock.timeout/2
+	isUrgent := l.demand.supply.level == supplyNone && !slices.ContainsFunc(l.sources, l.transfer.canServe) || l.demand.clock.isNearTimeout()
 	var next identity.NodeID
 	var nextSearch *routeSearch
 	for _, id := range l.replicas {

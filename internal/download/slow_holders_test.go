@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lumen-archive/lumen/internal/lab/knownbug"
 	"github.com/lumen-archive/lumen/internal/lab/netem"
 	"github.com/lumen-archive/lumen/internal/nat"
 	"github.com/lumen-archive/lumen/internal/node/nodetest"
@@ -31,7 +30,9 @@ func TestSlowOrLossyHoldersAreNoWorseThanStoppedOnes(t *testing.T) {
 	}
 }
 
-func TestSlowOrLossyHoldersDoNotDelayARelayedOne(t *testing.T) {
+// The degraded holders alone need 12 s or more. A reader that has to find out that they have stopped needs 2.2 s.
+func TestRelayedHolderServesBesideSlowOrLossyOnes(t *testing.T) {
+	const maxDuration = 5 * time.Second
 	uplinks := maps.Clone(degradedUplinks)
 	uplinks["512 kbit"] = netem.Direction{Rate: 512e3}
 	for name, uplink := range uplinks {
@@ -39,7 +40,11 @@ func TestSlowOrLossyHoldersDoNotDelayARelayedOne(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
 				cluster, data, degraded := saveWithOneHealthyHolder(t, 14, 4)
 				setUplinks(t, degraded, uplink)
-				knownbug.ExpectFailure(t, "F513", checkRelayedReadTime(t, cluster, data))
+				durations := timeReads(t, cluster, data)
+				t.Log(durations)
+				if durations[readCount/2] > maxDuration {
+					t.Errorf("expected a median of at most %v", maxDuration)
+				}
 			})
 		})
 	}

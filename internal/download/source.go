@@ -107,6 +107,15 @@ func (f *fetch) isServing(s *source) bool {
 func (f *fetch) isRedundant(s *source) bool {
 	return slices.ContainsFunc(f.sources, func(other *source) bool {
 		sharesUplink := other.contact.ID == s.contact.ID || s.isRelayed() && other.contact.ID == s.contact.Via.ID
-		return sharesUplink && !other.isRelayed() && f.isServing(other)
+		return sharesUplink && !other.isRelayed() && (f.isServing(other) || s.isRelayed() && f.isLimitedByUplink(other))
 	})
+}
+
+// isLimitedByUplink reports whether s is sending its blocks slowly, while f has no reason to expect a timeout.
+func (f *fetch) isLimitedByUplink(s *source) bool {
+	if f.clock.risksTimeout() || !f.canServe(s) || !f.mayDeliver(s) {
+		return false
+	}
+	isSlow := s.path.rate < minDirectRate && f.clock.tickedAt.Sub(s.path.deliveredAt) < 2*stallThreshold
+	return isSlow || f.hasExchange(func(x *exchange) bool { return x.source == s && x.isOverdue && x.isAdmitted() })
 }

@@ -27,7 +27,8 @@ type sourceLoss struct {
 	// witnessedAt is the latest packet of a witness, and refutedAt the latest excess loss of one.
 	witnessedAt, refutedAt time.Time
 	// debt is the loss that witnesses have kept out of lossLimiter.excessCount, less what they have earned since.
-	debt float64
+	debt   float64
+	trials linkTrials
 }
 
 // observePathLoss takes packetCount packets that were due on p, before observeArrivals sees them.
@@ -49,26 +50,33 @@ func (d *downlink) observePathLoss(now time.Time, p *path, packetCount, missedCo
 		p.losses = lossWindow{}
 		s.witnessedAt, p.witnessedAt = now, now
 		s.debt = max(s.debt, d.lossLimiter.excessCount)
+		s.trials.count = 0
 		d.endLossRestriction(p)
 		d.undoOverflow(now)
 	}
 	hasWitness := now.Sub(s.witnessedAt) < witnessTTL
 	if p.isLossy() {
 		p.lossyAt = now
+		if p.losses.missedCount >= minSampleLosses {
+			p.overflowedAt = now
+		}
 		if p.witnessedAt.After(s.refutedAt) && now.Sub(p.witnessedAt) < refutationTTL {
 			d.lossLimiter.excessCount += s.debt
-			*s = sourceLoss{refutedAt: now}
+			*s = sourceLoss{refutedAt: now, trials: s.trials}
 		} else if hasWitness {
 			d.interval.excludedCount += missedCount
 			s.debt += float64(missedCount)
 		}
 		return
 	}
-	if p.losses.missedCount > maxRandomLossRatio*(p.losses.packetCount-minWitnessPackets) || !d.mayWitness(now, p) {
+	// A trial counts after a refutation too, since a slow source whose loss showed late may have been the false witness.
+	hasPassedTrial := p.hasPassedTrial()
+	isWitness := p.losses.missedCount <= maxRandomLossRatio*(p.losses.packetCount-minWitnessPackets) && d.mayWitness(now, p)
+	if !isWitness && !hasPassedTrial {
 		return
 	}
-	switch isRestricted := d.lossLimiter.isActive() || d.jitter > maxJitter; {
-	case isRestricted && !hasWitness:
+	switch isRestricted := d.isRestrictedByLoss(); {
+	case isRestricted && (!hasWitness || hasPassedTrial):
 		s.debt = max(d.lossLimiter.excessCount, 0)
 		d.endLossRestriction(p)
 	case isRestricted, !hasWitness:
@@ -77,6 +85,8 @@ func (d *downlink) observePathLoss(now time.Time, p *path, packetCount, missedCo
 	s.debt = max(s.debt-toleratedLossRatio*float64(packetCount), 0)
 	s.witnessedAt, p.witnessedAt = now, now
 }
+
+func (d *downlink) isRestrictedByLoss() bool { return d.lossLimiter.isActive() || d.jitter > maxJitter }
 
 // isLossExplained reports whether there is evidence that the sources lose packets themselves.
 func (d *downlink) isLossExplained(now time.Time) bool {

@@ -59,16 +59,29 @@ func (s *source) isServingCrowd() bool {
 	return isAwaited && s.path.flowCount >= minCrowdFlowCount
 }
 
-// checkForCrowd runs at each tick. Once the body of x has paused for half of the timeout, it asks the holder for a new load
-// report, since that of the header may predate the crowd. Behind a crowd, x keeps its turn for as long as its fetch lasts.
+// estimateRotationTime returns the longest time that a holder with a crowd needs to send one block to each of its readers.
+func (f *fetch) estimateRotationTime() (rotationTime time.Duration) {
+	for _, s := range f.sources {
+		if s.isServingCrowd() {
+			rotationTime = max(rotationTime, s.path.getSendTime(int(s.path.flowCount)*chunk.BlockSize))
+		}
+	}
+	return rotationTime
+}
+
+// checkForCrowd runs at each tick. Behind a crowd, x keeps its turn for as long as its fetch lasts. During a long wait it asks the holder
+// for new load reports, since that of the header may predate the crowd or a fall of the uplink, and the holder may have stopped.
 func (x *exchange) checkForCrowd(now time.Time) {
-	f, s := x.fetch, x.source
-	if !x.isAdmitted() || now.Sub(s.path.lastSeenAt) <= f.request.Timeout/2 {
+	f, s, timeout := x.fetch, x.source, x.fetch.request.Timeout
+	if !x.isAdmitted() {
 		return
 	}
-	if s.isServingCrowd() {
-		x.progressAt = now
-	} else if !f.hasExchange(func(other *exchange) bool { return other.source == s && other.size == UnknownSize }) {
+	if s.isServingCrowd() && now.Sub(x.progressAt) > timeout/2 {
+		x.progressAt = now.Add(-timeout / 2) // It never reaches getTimeout, and may still be hedged.
+	}
+	isLongWait := f.clock.getRemainingTime() < timeout*2/3 || f.clock.waitTime > timeout
+	isAsking := func(other *exchange) bool { return other.source == s && other.size == UnknownSize }
+	if isLongWait && now.Sub(s.path.reportedAt) > timeout/3 && !f.hasExchange(isAsking) {
 		f.openExchange(now, s, wire.Get{Providers: true})
 	}
 }

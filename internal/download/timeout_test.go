@@ -84,3 +84,68 @@ func TestCrowdAtTheHolderDoublesTheTimeoutOfAnAdmittedRequest(t *testing.T) {
 		}
 	}
 }
+
+// startBehindCrowd starts a fetch that holder admits and never serves. The holder then reports flowCount other readers on 256 kbit/s.
+func startBehindCrowd(t *testing.T, flowCount uint32) (m *model, holder *modelNode, f *fetch) {
+	holder = newHolder(20 * megabit)
+	m = newModel(t, 50*megabit, holder)
+	request := m.addChunk(10_000)
+	holder.withheldKey = request.Key
+	f = m.startFetch(request)
+	m.runFor(time.Second)
+	holder.uplinkRate = 2 * chunk.BlockSize
+	holder.flowCount = flowCount
+	return m, holder, f
+}
+
+func TestRotationOfACrowdExtendsTheTimeoutUpToItsBound(t *testing.T) {
+	for flowCount, expected := range map[uint32]time.Duration{100: DefaultTimeout + 50*time.Second, 1000: 4 * DefaultTimeout} {
+		m, _, f := startBehindCrowd(t, flowCount)
+		m.runFor(time.Hour)
+		if elapsed := m.results[f].Trace.Finish; elapsed.Round(time.Second) != expected {
+			t.Errorf("with %d other readers the fetch ended after %v, expected %v", flowCount, elapsed, expected)
+		}
+	}
+}
+
+func TestStoppedHolderEndsTheExtensionForItsCrowd(t *testing.T) {
+	m, holder, f := startBehindCrowd(t, 1000)
+	m.runFor(DefaultTimeout / 2)
+	holder.isDown = true
+	m.runFor(time.Hour)
+	if elapsed := m.results[f].Trace.Finish; elapsed > 2*DefaultTimeout {
+		t.Errorf("the fetch ended after %v, expected at most %v", elapsed, 2*DefaultTimeout)
+	}
+}
+
+// A loss probe of the holder carries a few bytes of the body, too few to restart the timeout.
+func TestFewBytesDoNotDelayTheReportOfACrowd(t *testing.T) {
+	m, _, f := startBehindCrowd(t, 100)
+	for receivedBytes := 100; receivedBytes <= 300; receivedBytes += 100 {
+		m.runFor(DefaultTimeout / 3)
+		if f.phase == phaseDone {
+			t.Fatalf("the fetch ended after %v, expected an extended timeout", f.trace.Finish)
+		}
+		f.exchanges[0].receiveProgress(m.now, receivedBytes)
+	}
+}
+
+func TestFetchThatAdvancesInAQueueSeldomSearchesForStoppedHolders(t *testing.T) {
+	busy, position := newHolder(megabit), uint32(200)
+	busy.reject = func(wire.Get) *wire.Reject {
+		rejection := wire.NewBusy(2 * time.Second)
+		position--
+		rejection.QueuePosition = position
+		return rejection
+	}
+	nodes := []*modelNode{busy}
+	for range 4 {
+		nodes = append(nodes, &modelNode{isHolder: true, isDown: true})
+	}
+	m := newModel(t, 50*megabit, nodes...)
+	m.startFetch(m.addChunk(10_000))
+	m.runFor(time.Minute)
+	if maxCount := 4 * 4; m.engine.isIdle() || m.routeSearchCount > maxCount {
+		t.Errorf("%d route searches and isIdle %t, expected at most %d and false", m.routeSearchCount, m.engine.isIdle(), maxCount)
+	}
+}
