@@ -28,7 +28,6 @@ type fetch struct {
 	phase   phase
 	// isCopy is set if the fetch makes a copy for other readers.
 	isCopy bool
-	isHot  bool
 
 	stream *stream
 	// endOffset is the position of its last byte in the stream. The other three count the stream's
