@@ -131,6 +131,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [emulator](emulator.md): emulating links and disks without root.
 - [virtual-time](virtual-time.md): large scenarios on a small machine.
 - [independent-check](independent-check.md): a check of the promises that shares no code with the testbed.
+- [promise-check](promise-check.md): that check again through every interface, with updates, the browser, TCP and a full network.
 - [reproduction-scripts](reproduction-scripts.md): the scripts of earlier faults run again, and drains beside the newer features.
 - [flaky-tests](flaky-tests.md): tests that failed on a loaded machine.
 - [upgrade-under-load](upgrade-under-load.md): a rolling upgrade behind kernel NAT.
