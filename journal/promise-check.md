@@ -75,5 +75,5 @@ Seven reads by CID timed out, none with a signer in reach. One used a local node
 
 - Message types and answers under overload (promises 3 and 4), since the traffic is encrypted; power loss, since the data was on tmpfs.
 - Takedowns, revocations, `network repair`, `check`, parity, proxies, Firefox, IPv6, rates, and files above 18 MB.
-- Timers of over a few minutes, and so most of repair. The host was also saturated, at a load of 100 to 350 on 24 cores, which throttles maintenance: only 11 of 81 drains finished within 40 s there, against 18 of 20 on idle cores.
+- Timers of over a few minutes, and so most of repair. The host was also saturated, at a load of mostly 100 to 350 on 24 cores and over 1,000 for part of one seed, which throttles maintenance: only 11 of 81 drains finished within 40 s there, against 18 of 20 on idle cores.
 - The voter lists were not recorded, so a timeout of a name near the limit of a majority is judged in the product's favor.
