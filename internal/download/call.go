@@ -118,7 +118,9 @@ func (c *call) handleProgress(receivedBytes int) {
 		now := time.Now()
 		packetCount, missedCount := d.calls[c.exchange].TakePacketCounts()
 		d.engine.downlink.observePathLoss(now, c.exchange.source.path, packetCount, missedCount)
-		d.engine.downlink.observeArrivals(now, d.countArrivals())
+		current := d.countArrivals()
+		d.engine.downlink.reads.observeRead(now, current, c.exchange.source.path.roundTrip)
+		d.engine.downlink.observeArrivals(now, current)
 		c.exchange.receiveProgress(now, receivedBytes)
 	})
 }

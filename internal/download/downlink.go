@@ -75,6 +75,7 @@ type downlink struct {
 	streamRate float64
 	rampUp     rampUp
 	overflow   overflowMeter
+	reads      readMeter
 	// priorCapacity is the capacity before the first of the overflow's samples.
 	priorCapacity float64
 	flightLimit
@@ -241,7 +242,7 @@ func (d *downlink) admitRequest(now time.Time) bool {
 		d.interval.isLimited = true
 		return false
 	}
-	if float64(d.countFlightBytes(now)) >= d.getUnprovenLimit() {
+	if float64(d.countFlightBytes(now)) >= min(d.getUnprovenLimit(), d.reads.getFlightLimit(now, d.capacity)) {
 		return false
 	}
 	rate := capacity * (1 + min(pacingQueueDelay.Seconds()/d.getLatency(), maxPacingGain-1)*min(d.getBurstTolerance(), 1))
