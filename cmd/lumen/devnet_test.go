@@ -50,7 +50,7 @@ func TestStoreAndFetch(t *testing.T) {
 	}
 	d.run("get", saved.CID, "--output", "copy")
 	d.requireSameTree("copy", "tree")
-	requireContains(t, d.runExpecting(1, "get", saved.CID, "--output", "copy"), "--overwrite would delete")
+	requireContains(t, d.runExpecting(1, "get", saved.CID, "--output", "copy"), "lumen sync", "--overwrite would delete")
 	d.run("get", saved.CID+"/a", "--output", "copy", "--overwrite")
 	d.requireSameTree("copy", "tree/a")
 
@@ -160,6 +160,7 @@ func TestPublishers(t *testing.T) {
 	d.writeFile("first", "first")
 	d.run("network", "create", "--dir", "other")
 	requireContains(t, d.runExpecting(5, "put", "first", "--publisher-key", "other/publisher.key"), "write refused")
+	requireContains(t, d.runExpecting(5, "put", "first", "--publisher-key", d.getPath(".config/lumen/publisher.key")), "--publisher-key")
 	key := strings.TrimSpace(d.run("publisher", "issue", "Lucia", "--root-key", "devnet/root.key", "--output", "lucia.key"))
 	d.put("first", "--publisher-key", "lucia.key")
 

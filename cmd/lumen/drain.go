@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/lumen-archive/lumen"
 )
 
@@ -52,7 +54,8 @@ func (cmd *drainCommand) Run(ctx context.Context, c *console) error {
 		"set_aside_chunk_count": after.SetAsideChunkCount,
 	}
 	return c.printResult(result,
-		"Handed off %s; %d chunks (%s) remain. %s\n", formatSize(before.UsedBytes-after.UsedBytes), after.ChunkCount, formatSize(after.UsedBytes), advice)
+		"Handed off %s; the node keeps %s (%s). %s\n",
+		formatSize(before.UsedBytes-after.UsedBytes), english.Plural(after.ChunkCount, "chunk", ""), formatSize(after.UsedBytes), advice)
 }
 
 func (cmd *drainCommand) drain(ctx context.Context, c *console, connection *lumen.NodeConnection, before lumen.Status) error {

@@ -134,7 +134,7 @@ func (cmd *getCommand) addRemedy(err error) error {
 		return err
 	}
 	if info, statErr := os.Stat(cmd.Output); statErr == nil && info.IsDir() {
-		return fmt.Errorf("%w (name a new path inside that directory; --overwrite would delete its contents)", err)
+		return fmt.Errorf("%w (`lumen sync` updates an earlier copy; otherwise name a new path, since --overwrite would delete the directory's contents)", err)
 	}
 	return fmt.Errorf("%w (--overwrite replaces it)", err)
 }

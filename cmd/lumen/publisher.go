@@ -160,5 +160,5 @@ func (cmd *announceCommand) Run(ctx context.Context, c *console) error {
 		c.printNote("The revocations are in force. If a revoked key was a moderator's, files can lack parity: %s. "+
 			"Then run `lumen catalog check --repair` with a publisher key.", output.ParityError)
 	}
-	return c.printResult(output, "%s", text)
+	return c.printResult(output, "%sThe revocations of this file are in force.\n", text)
 }

@@ -198,6 +198,9 @@ func (cmd *putCommand) upload(ctx context.Context, c *console, options lumen.Put
 	options.OnDrop = func(previous lumen.CatalogEntry) { dropped = previous }
 	result, err := cmd.putInput(ctx, client, options)
 	progress.stop()
+	if refusal, isRefused := errors.AsType[*lumen.RefusedError](err); isRefused && refusal.Cause == lumen.CauseUnauthorized && options.Publisher == nil {
+		return fmt.Errorf("%w (name its file with --publisher-key, or save it as %s)", err, cmd.PublisherKey)
+	}
 	if err != nil {
 		return err
 	}

@@ -152,11 +152,15 @@ func describeTraffic(traffic lumen.TrafficStatus) string {
 	if traffic.MonthlyBudget > 0 {
 		text += fmt.Sprintf(", of %s until %s", formatSize(traffic.MonthlyBudget), traffic.ResetTime.Format("2 January"))
 	}
+	var rateLimits []string
 	if traffic.UploadRate > 0 {
-		text += fmt.Sprintf("; now at most %s/s out", formatSize(traffic.UploadRate))
+		rateLimits = append(rateLimits, formatSize(traffic.UploadRate)+"/s out")
 	}
 	if traffic.DownloadRate > 0 {
-		text += fmt.Sprintf("; now at most %s/s in", formatSize(traffic.DownloadRate))
+		rateLimits = append(rateLimits, formatSize(traffic.DownloadRate)+"/s in")
+	}
+	if len(rateLimits) > 0 {
+		text += "; its caps and budget now allow " + strings.Join(rateLimits, " and ")
 	}
 	return text
 }
