@@ -52,9 +52,9 @@ gave these medians for 85 names. Most clients had no list of the shard yet, and 
 
 | Step, ms | Before | The read joins the write; later answers are awaited | Also no relay for the chunk |
 |---|---|---|---|
-| Fetch the list and read the name | 234 | 219 | about the same |
-| Reserve, 2 rounds | 238 | 243 | about the same |
-| Write the entry and read the highest number | 583 | 240 | about the same |
+| Fetch the list and read the name | 234 | 219 | 218 |
+| Reserve, 2 rounds | 238 | 243 | 241 |
+| Write the entry and read the highest number | 583 | 240 | 243 |
 | Meanwhile, the chunk's receipts | 255 | 216 | 139 |
 | The same, with its mark and records | 425 | 377 | 296 |
 | Reads with a write-back | 114 of 340 | 0 of 255 | |
@@ -64,7 +64,8 @@ The surprise was the write-back. A read ended at its first 11 answers, and one o
 have it, and compares each voter's age of the entry with the delay of that answer instead of the whole round's. The read of the highest number is the write's second round, as that of a reservation already was.
 The simulator checks that a writer whose entry an update has missed sees the update's number, and the mutation `edition_after_write` fails it.
 
-What is left is 6 round trips, and one more for the list. In `put`, the first two overlap the upload.
+At seeds 2 and 3, publishing went from 1,197 and 1,098 ms to 945 and 846, and resolving from 363 and 330 to 213 and 215. On 1,000 nodes with a fifteenth of `peak`'s downloads, they went from
+1,145 to 990 and from 381 to 290. So publishing still misses its goal of 0.8 s. What is left is 6 round trips, and one more for the list. In `put`, the first two overlap the upload.
 
 | Further option | Why not |
 |---|---|
@@ -84,7 +85,7 @@ go test ./internal/catalog -run FillDevnet -fill-devnet /dev/shm/d -fill-entries
 time lumen catalog --network /dev/shm/d/network.toml | wc -l
 ```
 
-On 8 cores, shared with the 5 nodes, 5 million entries of one key listed at 161,000 and 141,000 a second in 241 MB, against 92,000 in 196 MB before.
+On 8 cores, shared with the 5 nodes, 5 million entries of one key listed at 161,000, 141,000, 166,000 and 126,000 a second in at most 241 MB, against 92,000, 103,000 and 107,000 in 202 MB before. The machine's other cores were busy.
 
 ## Decisions
 
