@@ -6,9 +6,10 @@
 //
 // A publication reads the name while its content is uploaded, reserves the next number, and writes the entry while its
 // chunk is saved. That write's second round reads the highest number. If that is higher, it reads the fence,
-// which is a reservation of a derived name, and starts again if the fence covers its number. An update reserves,
-// raises the fence to the highest number that it skips, reads its base, writes, and starts again if that shows a
-// higher number. The reader verifies every signature.
+// which is a reservation of a derived name, and is done unless the fence covers its number. An update reserves,
+// raises the fence to the highest number that it skips, reads its base, and writes an entry that names that base, with
+// the same checks. A writer whose number is fenced follows the bases from the latest edition, and applies its changes
+// again only if they skip its entry. The reader verifies every signature.
 //
 // # Rebuild
 //

@@ -38,9 +38,25 @@ func (c Client) ListEditions(ctx context.Context, publisher, name string) ([]Ent
 // listEditions takes a query for one name. hasDoubt means that an edition can be missing, because its entry is lost
 // or because an import found several CIDs with its number.
 func (c Client) listEditions(ctx context.Context, query Query) (editions []Entry, hasDoubt bool, _ error) {
-	var found history
+	found, hasDoubt, err := c.readHistory(ctx, query)
+	if err != nil {
+		return nil, false, err
+	}
+	for _, siblings := range groupBy(found.listCandidates(), func(e *foundEntry) uint64 { return e.Edition }) {
+		best := slices.MaxFunc(siblings, func(a, b *foundEntry) int { return int(a.standing) - int(b.standing) })
+		if slices.ContainsFunc(siblings, func(e *foundEntry) bool { return e.standing == best.standing && e.CID != best.CID }) {
+			hasDoubt = true
+		} else {
+			editions = append(editions, best.Entry)
+		}
+	}
+	return editions, hasDoubt, nil
+}
+
+// readHistory takes a query for one name.
+func (c Client) readHistory(ctx context.Context, query Query) (found history, hasLostChunks bool, _ error) {
 	err := c.visitPages(ctx, query, new(Progress), func(page Page) error {
-		hasDoubt = hasDoubt || len(page.LostChunks) > 0
+		hasLostChunks = hasLostChunks || len(page.LostChunks) > 0
 		for index, entry := range page.Entries {
 			parsed, err := parseStatement(page.Statements[index])
 			if err != nil {
@@ -51,19 +67,8 @@ func (c Client) listEditions(ctx context.Context, query Query) (editions []Entry
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, false, err
-	}
 	found.sort()
-	for _, siblings := range groupBy(found.listCandidates(), func(e *foundEntry) uint64 { return e.Edition }) {
-		best := slices.MaxFunc(siblings, func(a, b *foundEntry) int { return int(a.standing) - int(b.standing) })
-		if slices.ContainsFunc(siblings, func(e *foundEntry) bool { return e.standing == best.standing && e.CID != best.CID }) {
-			hasDoubt = true
-		} else {
-			editions = append(editions, best.Entry)
-		}
-	}
-	return editions, hasDoubt, nil
+	return found, hasLostChunks, err
 }
 
 func (c Client) resolveEdition(ctx context.Context, publisher, name string, edition uint64) (Entry, error) {

@@ -8,9 +8,9 @@ import (
 )
 
 // An update that skips numbers hides any entry that is written with one of them after it has read its base. So it
-// first raises the name's fence to the highest skipped number, and then reads its base. A plain publication writes its
-// entry, and then reads the fence. Either the update finds the entry, or the publication finds the fence and repeats
-// itself with a higher number. The name's own highest number cannot serve as the fence, since plain publications
+// first raises the name's fence to the highest skipped number, and then reads its base. Every writer writes its
+// entry, and then reads the fence. Either the update finds the entry, or the writer finds the fence and checks the
+// lineage of the latest edition. The name's own highest number cannot serve as the fence, since plain publications
 // raise it too, and a publication that another has replaced must stay replaced.
 //
 // The fence is the highest reservation of a derived name that has no entry, so it is never listed.

@@ -108,10 +108,8 @@ func (c Client) recordEdition(ctx context.Context, p Publication, entry *Entry) 
 		return err
 	}
 	if head.isRepeatedBy(*entry) {
-		if err := c.writeEdition(ctx, p, head.Current, head.Statement, p.waitUntilSaved); !errors.Is(err, errEditionConflict) {
-			*entry = head.Current
-			return err
-		}
+		*entry = head.Current
+		return c.writeEdition(ctx, p, entry, head.Statement, p.waitUntilSaved)
 	}
 	grant := Grant{LastEdition: head.LastEdition}
 	var reservationDuration time.Duration
@@ -142,8 +140,8 @@ func (c Client) recordEdition(ctx context.Context, p Publication, entry *Entry) 
 		}
 		// The first number can be stale. From the second conflict on, a random step separates the writers.
 		entry.Edition = max(grant.LastEdition, entry.Edition) + 1 + rand.Uint64N(1<<max(attempt-1, 0))
-		err = c.writeEdition(ctx, p, *entry, entry.sign(magicEntry2, c.Network, p.Publisher), reserveEdition)
-		if !errors.Is(err, errEditionConflict) {
+		err = c.writeEdition(ctx, p, entry, entry.sign(magicEntry2, c.Network, p.Publisher), reserveEdition)
+		if grant.IsGranted || !errors.Is(err, errEditionConflict) {
 			break
 		}
 	}
@@ -163,20 +161,17 @@ func (c Client) reserveEdition(ctx context.Context, publisher *identity.Publishe
 	return c.Backend.ReserveEdition(ctx, reservation.sign(magicReservation, c.Network, publisher))
 }
 
-// writeEdition is writeEntry for the statement of entry. It returns errEditionConflict if an update may hide that.
-func (c Client) writeEdition(ctx context.Context, p Publication, entry Entry, statement []byte, waitUntilReady func() error) error {
-	// An update reserves its number before it reads its base.
-	if isHighest, err := c.writeAndCheckHighest(ctx, p, entry, statement, waitUntilReady); err != nil || isHighest {
-		return err
+// writeEdition is writeEntry for the statement of a plain publication. It replaces entry if it has to repeat that.
+func (c Client) writeEdition(ctx context.Context, p Publication, entry *Entry, statement []byte, waitUntilReady func() error) error {
+	mayBeHidden, err := c.writeAndCheckFence(ctx, p, *entry, statement, waitUntilReady)
+	if err == nil && mayBeHidden {
+		*entry, err = c.confirmFencedEdition(ctx, p, *entry)
 	}
-	if mayBeHidden, err := c.isFenced(ctx, entry); err != nil || !mayBeHidden {
-		return err
-	}
-	return errEditionConflict
+	return err
 }
 
-// writeAndCheckHighest is writeEntry for the statement of entry, and reports whether the name then had no higher number.
-func (c Client) writeAndCheckHighest(ctx context.Context, p Publication, entry Entry, statement []byte, waitUntilReady func() error) (bool, error) {
+// writeAndCheckFence is writeEntry for the statement of entry, and reports whether an update may hide that.
+func (c Client) writeAndCheckFence(ctx context.Context, p Publication, entry Entry, statement []byte, waitUntilReady func() error) (mayBeHidden bool, _ error) {
 	write, err := c.buildEntryWrite(p.Publisher, statement, waitUntilReady)
 	if err != nil {
 		return false, err
@@ -186,10 +181,14 @@ func (c Client) writeAndCheckHighest(ctx context.Context, p Publication, entry E
 	if err := c.Backend.WriteCatalogEntry(ctx, write); err != nil {
 		return false, err
 	}
+	isHighest := lastEdition == entry.Edition
 	if lastEdition == 0 { // The statement is of a rebuild, and was not written.
-		return c.isHighest(ctx, entry)
+		isHighest, err = c.isHighest(ctx, entry)
 	}
-	return lastEdition == entry.Edition, nil
+	if err != nil || isHighest { // An update reserves its number before it reads its base.
+		return false, err
+	}
+	return c.isFenced(ctx, entry)
 }
 
 func (c Client) isHighest(ctx context.Context, entry Entry) (bool, error) {

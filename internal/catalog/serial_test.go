@@ -132,6 +132,85 @@ func TestUpdateDoesNotHideARepeatedPublication(t *testing.T) {
 	})
 }
 
+// F851: two updates extend the writer's edition before it learns the outcome of its write. The second skips a number,
+// so the fence covers that edition.
+func TestExtendedEditionIsNotRepeated(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		client := a.addClient()
+		interrupted := client
+		interrupted.Backend = hookedBackend{client.Backend, func(isWrite bool, send func() error) error {
+			if isWrite {
+				return errInterrupted
+			}
+			return send()
+		}}
+		for index := range 4 {
+			name, isUpdate, hasPendingReservation := fmt.Sprint("letters ", index), index&1 > 0, index&2 > 0
+			must(client.Record(t.Context(), catalog.Publication{Publisher: a.Publisher, Name: name, CID: makeCID(1)}))
+			extend := sync.OnceFunc(func() {
+				must(replaceContent(a, client, name, makeCID(3)))
+				_, _ = replaceContent(a, interrupted, name, makeCID(4))
+				must(replaceContent(a, client, name, makeCID(5)))
+				if hasPendingReservation {
+					_, _ = replaceContent(a, interrupted, name, makeCID(6))
+				}
+			})
+			stalled := catalog.Client{Backend: stalledWriteBackend{client.Backend, extend}, Network: client.Network}
+			var entry catalog.Entry
+			if isUpdate {
+				entry = must(replaceContent(a, stalled, name, makeCID(2)))
+			} else {
+				entry = must(stalled.Record(t.Context(), catalog.Publication{Publisher: a.Publisher, Name: name, CID: makeCID(2)}))
+			}
+			if latest := must(client.Resolve(t.Context(), "test", name)); latest.CID != makeCID(5) || entry.Edition != 2 {
+				t.Errorf("%s: the writer reports edition %d, and the latest has %v; expected 2 and %v", name, entry.Edition, latest.CID, makeCID(5))
+			}
+		}
+	})
+}
+
+// F850.
+func TestConflictingUpdatesTakeEffectOnce(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		reader := a.addClient()
+		must(reader.Record(t.Context(), catalog.Publication{Publisher: a.Publisher, Name: "letters", CID: makeCID(1)}))
+		var writers sync.WaitGroup
+		for _, cid := range []manifest.CID{makeCID(2), makeCID(3), makeCID(4)} {
+			client := a.addClient()
+			client.Backend = stalledWriteBackend{client.Backend, func() { time.Sleep(5 * time.Second) }}
+			writers.Go(func() {
+				if _, err := replaceContent(a, client, "letters", cid); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(3 * time.Second)
+		}
+		writers.Wait()
+		if editions := must(reader.ListEditions(t.Context(), "test", "letters")); len(editions) != 4 {
+			t.Errorf("3 updates have added %d editions", len(editions)-1)
+		}
+	})
+}
+
+// replaceContent is an update that conflicts with every other.
+func replaceContent(a archive, client catalog.Client, name string, cid manifest.CID) (catalog.Entry, error) {
+	return client.Update(a.t.Context(), a.Publisher, name, func(catalog.Entry) (catalog.Revision, error) {
+		return catalog.Revision{CID: cid, Save: func() error { return nil }}, nil
+	})
+}
+
+// stalledWriteBackend calls stall between a write and the read of the highest number.
+type stalledWriteBackend struct {
+	catalog.Backend
+	stall func()
+}
+
+func (b stalledWriteBackend) WriteCatalogEntry(ctx context.Context, write catalog.Write) error {
+	write.OnLastEdition = nil
+	defer b.stall()
+	return b.Backend.WriteCatalogEntry(ctx, write)
+}
+
 // staleHeadBackend returns head until the first write.
 type staleHeadBackend struct {
 	catalog.Backend

@@ -57,6 +57,8 @@ type statement struct {
 	// magic is that of signed, or magicLost.
 	magic    string
 	standing standing
+	// baseEdition is the edition that an update has derived the entry from. It is 0 for a plain publication.
+	baseEdition uint64
 	// isRestored means that a rebuild has produced the statement. No signature covers its standing.
 	isRestored bool
 	// lostKey is the key under which a placeholder is stored. lostChunk is zero if no chunk can end it.
@@ -83,19 +85,33 @@ type entryExtension struct {
 	MetadataSize uint16
 }
 
+// hasBaseFlag is set in MetadataSize if the base edition follows the metadata.
+const hasBaseFlag = 1 << 15
+
 func deriveSignedKey(payload []byte) chunk.Key {
 	return identity.DeriveStatementKey("catalog-entry/1", payload)
 }
 
 // sign returns e as a statement that starts with magic.
 func (e Entry) sign(magic string, network identity.NetworkID, publisher *identity.Publisher) []byte {
+	return (&statement{Entry: e, magic: magic}).sign(network, publisher)
+}
+
+// sign encodes s.Entry, s.magic and s.baseEdition.
+func (s *statement) sign(network identity.NetworkID, publisher *identity.Publisher) []byte {
+	e := s.Entry
 	header := signedHeader{Key: e.CID.Key, IsManifest: e.CID.IsManifest, Size: e.Size, Edition: e.Edition, NameSize: uint8(len(e.Name))}
-	payload, _ := binary.Append([]byte(magic), binary.BigEndian, header) // Its fields have fixed sizes.
+	payload, _ := binary.Append([]byte(s.magic), binary.BigEndian, header) // Its fields have fixed sizes.
 	payload = append(payload, e.Name...)
-	if magic == magicEntry2 {
+	if s.magic == magicEntry2 {
 		extension := entryExtension{UnixTime: uint64(max(e.PublishedAt.Unix(), 0)), MetadataSize: uint16(len(e.Metadata.encoded))}
+		fields := []byte(e.Metadata.encoded)
+		if s.baseEdition > 0 {
+			extension.MetadataSize |= hasBaseFlag
+			fields = binary.BigEndian.AppendUint64(fields, s.baseEdition)
+		}
 		payload, _ = binary.Append(payload, binary.BigEndian, extension)
-		payload = append(payload, e.Metadata.encoded...)
+		payload = append(payload, fields...)
 	}
 	authorization := publisher.Authorize(network, deriveSignedKey(payload))
 	return slices.Concat(payload, []byte{uint8(len(authorization))}, authorization)
@@ -182,8 +198,14 @@ func parseSigned(data []byte) (s statement, err error) {
 	s.Name = string(take(int(take(1)[0])))
 	if s.magic == magicEntry2 {
 		s.PublishedAt = time.Unix(int64(min(binary.BigEndian.Uint64(take(8)), maxUnixTime)), 0).UTC()
-		if s.Metadata, err = parseMetadata(take(int(binary.BigEndian.Uint16(take(2))))); err != nil {
+		metadataSize := binary.BigEndian.Uint16(take(2))
+		if s.Metadata, err = parseMetadata(take(int(metadataSize &^ hasBaseFlag))); err != nil {
 			return s, fmt.Errorf("%w: %w", errMalformed, err)
+		}
+		if metadataSize&hasBaseFlag != 0 {
+			if s.baseEdition = binary.BigEndian.Uint64(take(8)); s.baseEdition == 0 || s.baseEdition >= s.Edition {
+				return s, fmt.Errorf("%w: edition %d cannot have the base %d", errMalformed, s.Edition, s.baseEdition)
+			}
 		}
 	}
 	s.payload = data[:len(data)-len(rest)]

@@ -38,19 +38,33 @@ func (c Client) ReadLatest(ctx context.Context, publisher, name string) (Entry, 
 	return head.getCurrent()
 }
 
-// Update publishes the result of revise for the latest edition of name, unless that changes nothing. revise must be
-// idempotent, and is called again for each edition that another writer adds meanwhile. Once Update has succeeded,
-// every later update derives its edition from one that has the changes.
+// Update publishes the result of revise for the latest edition of name, unless that changes nothing. revise is called
+// again for each edition that another writer adds meanwhile, unless that derives from an entry of this call. Once
+// Update has succeeded, every later update derives its edition from one that has the changes, applied exactly once.
 //
-// A writer reserves a number and then reads its base; it writes its entry and then reads the highest number. So
-// either the next writer finds the entry, or this one finds that writer's reservation, and makes another attempt.
-// A plain publication learns of an update from the fence.
+// A writer reserves a number and then reads its base; it writes its entry and then reads the highest number and the
+// fence. So either the next writer finds the entry, or this one finds that writer's fence, and makes another attempt.
 func (c Client) Update(ctx context.Context, publisher *identity.Publisher, name string, revise func(base Entry) (Revision, error)) (Entry, error) {
 	template, err := NewEntry(publisher, name)
 	if err != nil {
 		return Entry{}, err
 	}
 	u := &nameUpdate{Client: c, publication: Publication{Publisher: publisher}, template: template, revise: revise}
+	return u.runAttempts(ctx)
+}
+
+// confirmFencedEdition takes the stored entry of a plain publication, and repeats it only if an update has hidden it.
+func (c Client) confirmFencedEdition(ctx context.Context, p Publication, entry Entry) (Entry, error) {
+	u := &nameUpdate{Client: c, publication: p, template: entry, result: entry, lineage: lineage{ownEditions: []uint64{entry.Edition}}}
+	u.revise = func(Entry) (Revision, error) { return newSavedRevision(entry), nil }
+	return u.runAttempts(ctx)
+}
+
+func newSavedRevision(entry Entry) Revision {
+	return Revision{CID: entry.CID, Size: entry.Size, Metadata: entry.Metadata, Save: func() error { return nil }}
+}
+
+func (u *nameUpdate) runAttempts(ctx context.Context) (Entry, error) {
 	for range maxUpdateAttempts {
 		switch isDone, err := u.runAttempt(ctx); {
 		case err != nil:
@@ -70,9 +84,9 @@ type nameUpdate struct {
 	revise      func(base Entry) (Revision, error)
 	// attemptCount counts the update's reservations, and grantCount those that were granted.
 	attemptCount, grantCount int
-	// result is the last entry that the update has written or, without one, the entry that has its changes.
-	result     Entry
-	hasWritten bool
+	// result is the last entry to which the update has applied its changes or, without one, the entry that has them.
+	result  Entry
+	lineage lineage
 }
 
 func (u *nameUpdate) readOwnHead(ctx context.Context) (Head, error) {
@@ -103,12 +117,25 @@ func (u *nameUpdate) waitForIdleHead(ctx context.Context) (Head, error) {
 	}
 }
 
-func (u *nameUpdate) reviseHead(head Head) (Revision, error) {
+// revisedHead is the next edition after head.
+type revisedHead struct {
+	Revision
+	head Head
+	// isApplied means that the update has taken effect in head.Current, which Revision only repeats. That edition is
+	// needed if another writer's reservation stays pending, since its entry could otherwise still hide the changes.
+	isApplied bool
+}
+
+func (u *nameUpdate) reviseHead(ctx context.Context, head Head) (revised revisedHead, _ error) {
 	base, err := head.getCurrent()
 	if err != nil {
-		return Revision{}, err
+		return revised, err
 	}
-	return u.revise(base)
+	revised = revisedHead{Revision: newSavedRevision(base), head: head}
+	if revised.isApplied, err = u.lineage.isAppliedIn(ctx, u.Client, head); err == nil && !revised.isApplied {
+		revised.Revision, err = u.revise(base)
+	}
+	return revised, err
 }
 
 func (u *nameUpdate) runAttempt(ctx context.Context) (isDone bool, err error) {
@@ -116,7 +143,7 @@ func (u *nameUpdate) runAttempt(ctx context.Context) (isDone bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	revision, err := u.reviseHead(head)
+	revision, err := u.reviseHead(ctx, head)
 	if err != nil {
 		return false, err
 	}
@@ -125,22 +152,21 @@ func (u *nameUpdate) runAttempt(ctx context.Context) (isDone bool, err error) {
 	if isUnchanged && current.Edition == head.LastEdition {
 		return u.confirmCurrent(ctx, head)
 	}
-	return u.publishRevision(ctx, head, revision)
+	return u.publishRevision(ctx, revision)
 }
 
 // confirmCurrent takes a head that has the changes.
 func (u *nameUpdate) confirmCurrent(ctx context.Context, head Head) (isDone bool, err error) {
 	// The read of head may itself have written the entry to a quorum.
-	if isDone, err = u.isHighest(ctx, head.Current); !isDone || u.hasWritten {
+	if isDone, err = u.isHighest(ctx, head.Current); !isDone || u.result.Edition > 0 {
 		return isDone, err
 	}
 	u.result = head.Current
 	return true, u.writeEntry(ctx, u.publication, head.Statement, nil)
 }
 
-// publishRevision takes the revision of head.
-func (u *nameUpdate) publishRevision(ctx context.Context, head Head, revision Revision) (isDone bool, err error) {
-	entry := u.template
+func (u *nameUpdate) publishRevision(ctx context.Context, revision revisedHead) (isDone bool, err error) {
+	entry, head := u.template, revision.head
 	// Writers that reserve the same number can all be denied it, so after a conflict a random step separates them.
 	entry.Edition = head.LastEdition + 1 + rand.Uint64N(1<<min(2*u.attemptCount, maxBackoffCount))
 	u.attemptCount++
@@ -160,7 +186,7 @@ func (u *nameUpdate) publishRevision(ctx context.Context, head Head, revision Re
 	}
 	u.grantCount++
 	if string(reserved.Statement) != string(head.Statement) {
-		if revision, err = u.reviseHead(reserved); err != nil {
+		if revision, err = u.reviseHead(ctx, reserved); err != nil {
 			return false, err
 		}
 	}
@@ -171,7 +197,11 @@ func (u *nameUpdate) publishRevision(ctx context.Context, head Head, revision Re
 	entry.Size = revision.Size
 	entry.Metadata = revision.Metadata
 	entry.PublishedAt = getPublicationTime()
-	u.result = entry
-	u.hasWritten = true
-	return u.writeAndCheckHighest(ctx, u.publication, entry, entry.sign(magicEntry2, u.Network, u.publication.Publisher), nil)
+	if !revision.isApplied {
+		u.result = entry
+		u.lineage.ownEditions = append(u.lineage.ownEditions, entry.Edition)
+	}
+	unsigned := statement{Entry: entry, magic: magicEntry2, baseEdition: reserved.Current.Edition}
+	mayBeHidden, err := u.writeAndCheckFence(ctx, u.publication, entry, unsigned.sign(u.Network, u.publication.Publisher), nil)
+	return !mayBeHidden, err
 }
