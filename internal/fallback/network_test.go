@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/netip"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -102,6 +104,57 @@ func TestFallback(t *testing.T) {
 		checkClientFollowsTheFirewall(t, a)
 		checkStorageNode(t, a)
 		checkWorkingUDPIsKept(t, a)
+	})
+}
+
+// udpFirewall passes only the packets of accepted carriers while isBlocking is set.
+type udpFirewall struct {
+	udp.Conn
+	isBlocking atomic.Bool
+}
+
+func (f *udpFirewall) filterTrains(trains []udp.Train) []udp.Train {
+	return slices.DeleteFunc(slices.Clone(trains), func(train udp.Train) bool { return f.isBlocking.Load() && !udp.IsCarrierAddress(train.Address) })
+}
+
+func (f *udpFirewall) Read() ([]udp.Train, error) {
+	trains, err := f.Conn.Read()
+	return f.filterTrains(trains), err
+}
+
+func (f *udpFirewall) Write(trains []udp.Train) error { return f.Conn.Write(f.filterTrains(trains)) }
+
+// F852.
+func TestNodeFallsBackWhileItServesCarriers(t *testing.T) {
+	runMixedNetwork(t, 6, func(t *testing.T, a *archivetest.Archive) {
+		firewall, options := new(udpFirewall), nodetest.WithCarriers(nodetest.Options{})
+		acceptCarriers := options.WrapConn
+		options.WrapConn = func(host *netem.Host) udp.Conn {
+			firewall.Conn = acceptCarriers(host)
+			return firewall
+		}
+		options.Config.DataDirectory = t.TempDir()
+		member, _ := createFallbackMember(a.Cluster, options)
+		a.Start(member)
+		a.WaitUntilReady(member)
+		a.Nodes = append(a.Nodes, member)
+		data := saveChunkOn(t, a, member, 1<<20)
+
+		// This reader acknowledges member's packets on a carrier for over 10 s.
+		dialer := a.NewCarrierDialer(netem.NewLink(1e6, 0.5e6, 20*time.Millisecond, 0))
+		reader := addPoolClient(a.Cluster, dialer, 0)
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		requests.Go(func() { reader.Fetch(chunk.Sum(data)) })
+		for deadline := time.Now().Add(time.Minute); reader.GetStatus().Transport.ReceivedBytes < 200_000; {
+			if time.Now().After(deadline) {
+				t.Fatal("the download has not started after a minute")
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		firewall.isBlocking.Store(true)
+		requests.Go(func() { member.Fetch(chunk.Key{1}) })
+		waitForPath(t, member, true, 5*time.Second)
 	})
 }
 
@@ -282,6 +335,25 @@ func checkWorkingUDPIsKept(t *testing.T, a *archivetest.Archive) {
 	}
 }
 
+// saveChunkOn returns a chunk of size bytes that only member serves, which is the last of a.Nodes.
+func saveChunkOn(t *testing.T, a *archivetest.Archive, member *nodetest.Member, size int) []byte {
+	t.Helper()
+	writer := a.AddClient(nodetest.Options{})
+	var data []byte
+	var signers []*nodetest.Member
+	for attempt := 0; !slices.Contains(signers, member); attempt++ {
+		if attempt == 100 {
+			t.Fatal("the node got none of 100 chunks")
+		}
+		data = a.MakeData(size)
+		_, signers = a.Save(writer, data)
+	}
+	for _, other := range a.Nodes[:len(a.Nodes)-1] {
+		withholdChunk(other, chunk.Sum(data))
+	}
+	return data
+}
+
 func checkStorageNode(t *testing.T, a *archivetest.Archive) {
 	member, _ := createFallbackMember(a.Cluster, nodetest.Options{})
 	member.Options.Config.DataDirectory = t.TempDir()
@@ -301,19 +373,7 @@ func checkStorageNode(t *testing.T, a *archivetest.Archive) {
 	member.SetCutOff(true)
 	waitForRelays(5)
 
-	writer := a.AddClient(nodetest.Options{})
-	var data []byte
-	var signers []*nodetest.Member
-	for attempt := 0; !slices.Contains(signers, member); attempt++ {
-		if attempt == 100 {
-			t.Fatal("the node got none of 100 chunks")
-		}
-		data = a.MakeData(50_000)
-		_, signers = a.Save(writer, data)
-	}
-	for _, other := range a.Nodes[:len(a.Nodes)-1] {
-		withholdChunk(other, chunk.Sum(data))
-	}
+	data := saveChunkOn(t, a, member, 50_000)
 	requireFetch(t, a.AddClient(nodetest.Options{}), data)
 	requireFetch(t, addPoolClient(a.Cluster, a.NewCarrierDialer(readerLink), 0), data)
 

@@ -180,16 +180,16 @@ func (e *Endpoint) sendReset(id sessionID, address netip.AddrPort) {
 	e.sendUntracked(address, append(append(e.reserveDatagram(), typeReset), token[:]...), refusalBurstTime)
 }
 
-func (e *Endpoint) receiveReset(datagram []byte) {
+func (e *Endpoint) receiveReset(datagram []byte, source netip.AddrPort) {
 	if len(datagram) != 1+len(resetToken{}) {
 		e.stats.Drops.Malformed++
 		return
 	}
-	e.stats.Confirmations++
-	if s := e.sessionsByToken[resetToken(datagram[1:])]; s != nil {
+	s := e.sessionsByToken[resetToken(datagram[1:])]
+	e.recordConfirmation(source, s == nil)
+	if s != nil {
 		s.close(ErrReset)
 	} else {
-		e.stats.ProbeReplies++
 		e.stats.Drops.UnknownSession++
 	}
 }

@@ -252,8 +252,8 @@ type Stats struct {
 	Handshakes, BusyRejections int64
 	// SentInitiations includes retransmissions.
 	SentInitiations int64
-	// Confirmations counts the packets that show that one of this endpoint's has arrived. ProbeReplies is the
-	// part of them that answers ProbeUDP, or concerns a session that has ended.
+	// Confirmations counts the packets that show that one of this endpoint's has arrived, except on accepted carriers.
+	// ProbeReplies is the part of them that answers ProbeUDP, or concerns a session that has ended.
 	Confirmations, ProbeReplies int64
 	Drops                       Drops
 	// Sessions is the current number of sessions.

@@ -179,6 +179,17 @@ func (s *session) reportTimeout() {
 	}
 }
 
+// recordConfirmation counts evidence that a packet has reached address. An accepted carrier says nothing about UDP.
+func (e *Endpoint) recordConfirmation(address netip.AddrPort, isProbeReply bool) {
+	if udp.IsCarrierAddress(address) {
+		return
+	}
+	e.stats.Confirmations++
+	if isProbeReply {
+		e.stats.ProbeReplies++
+	}
+}
+
 // ProbeUDP sends, on the socket, the smallest data packet of a session that does not exist. Every release answers it
 // with a reset, which Stats.Confirmations and Stats.ProbeReplies count.
 func (e *Endpoint) ProbeUDP(address netip.AddrPort) {

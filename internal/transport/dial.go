@@ -348,7 +348,7 @@ func (e *Endpoint) receiveBusy(datagram []byte) {
 		e.stats.Drops.UnknownSession++
 		return
 	}
-	e.stats.Confirmations++
+	e.recordConfirmation(s.address, false)
 	e.dialer.backoff.recordBusy(e.now, s.dial.queuedAt, e.config.Random)
 	s.close(newUnauthenticatedError(newBusyError(int(binary.BigEndian.Uint16(rest[echoSize:])))))
 }
@@ -402,7 +402,7 @@ func (s *session) finishDial(message []byte, source netip.AddrPort, attempt byte
 	} else if d.forwardedAddress.IsValid() && source.Addr().IsPrivate() {
 		s.address, s.forwardedAddress = source, d.forwardedAddress
 	}
-	e.stats.Confirmations++
+	e.recordConfirmation(s.address, false)
 	e.dialer.recordHandshake(e.now, rtt)
 	if attempt == 0 {
 		e.dialer.mappings.recordDialOutcome(false, e.now)

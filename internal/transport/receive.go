@@ -29,7 +29,7 @@ func (e *Endpoint) receiveDatagram(datagram []byte, source netip.AddrPort, recei
 	case datagramType == typeBusy:
 		e.receiveBusy(datagram)
 	case datagramType == typeReset:
-		e.receiveReset(datagram)
+		e.receiveReset(datagram, source)
 	default:
 		e.stats.Drops.Malformed++
 	}

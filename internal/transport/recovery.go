@@ -147,7 +147,7 @@ func (s *session) receiveAck(ack *ackFrame, receivedAt instant) error {
 	wasUnresponsive := r.probeCount >= unresponsiveProbeCount
 	if newest := acked.last; newest != nil {
 		r.progressAt, r.probeCount = e.now, 0
-		e.stats.Confirmations++
+		e.recordConfirmation(s.address, false)
 		if newest.getLastNumber() == largest {
 			r.rtt.addSample(receivedAt-newest.sentAt, ack.delay)
 			s.recordArrival(acked, ack)
