@@ -270,8 +270,10 @@ func (c *Client) saveUpdate(ctx context.Context, started *update.Update, additio
 	if added, err = addition.save(ctx, saver, options, fileOptions); err != nil {
 		return added, updated, err
 	}
-	// The quota never refuses the pages, without which a removal is impossible and the stored files are of no use.
-	if updated, err = started.Publish(ctx, c.backend, fileOptions, journal); err == nil {
+	if len(started.Addition.Entries) == 0 { // A key at its quota can still remove paths.
+		saver = c.backend
+	}
+	if updated, err = started.Publish(ctx, saver, fileOptions, journal); err == nil {
 		uploaded.ExtendedRoot = updated.GetScope()
 		c.replaceParityForNewTakedowns(ctx, uploaded, options.Publisher, &added)
 	}

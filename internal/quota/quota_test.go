@@ -173,18 +173,19 @@ func TestQuotaCheckDoesNotConsumeTheStreamOfAnUpdate(t *testing.T) {
 	})
 }
 
-func TestKeyAtItsQuotaPublishesThePagesOfAnUpdate(t *testing.T) {
+func TestKeyAtItsQuotaPublishesOnlyThePagesOfARemoval(t *testing.T) {
 	archivetest.Run(t, 5, map[string]int{"a": 10, "b": 10}, func(t *testing.T, a *archivetest.Archive) {
 		client, options := a.NewClient(), issueKey(a, "Maria", 100_000)
 		must(client.AddToCatalog(t.Context(), a.CID, "letters", options.Publisher))
 		time.Sleep(2 * time.Second)
 		usedBytes := must(client.SumCatalog(t.Context(), lumen.CatalogFilter{Publisher: "Maria"}))[0].StoredBytes
-		options.Onto = "Maria/letters"
 		must(0, putFile(a, a.MakeData(int(100_000-usedBytes)), options))
+		options.Onto = "Maria/letters"
 		assertQuotaRefusal(t, putFile(a, a.MakeData(1), options))
+		assertQuotaRefusal(t, putFile(a, nil, options))
 		options.Remove = []string{"a"}
-		if result := must(client.PutPath(t.Context(), "", options)); result.Update.RemovedCount != 1 || result.Edition != 3 {
-			t.Errorf("edition %d has removed %d entries, expected 3 and 1", result.Edition, result.Update.RemovedCount)
+		if result := must(client.PutPath(t.Context(), "", options)); result.Update.RemovedCount != 1 {
+			t.Errorf("the update has removed %d entries, expected 1", result.Update.RemovedCount)
 		}
 	})
 }
