@@ -71,9 +71,10 @@ type TakedownPlan struct {
 	subject takedown.Hash
 	// ranges is the union of baseRanges and the content hashes.
 	ranges, baseRanges takedown.Ranges
-	// packedFiles has the files to hash, and emptyFilesPath is Path without symbolic links, if it covers an empty file.
-	packedFiles    []files.FileRange
-	emptyFilesPath string
+	// packedFiles has the files to hash.
+	packedFiles []files.FileRange
+	// resolvedPath is Path without symbolic links, and emptyFilesPath the same if it covers an empty file.
+	resolvedPath, emptyFilesPath string
 	// sharedBytes has further bytes for which the comparison of the catalog looks.
 	sharedBytes files.Blocklist
 	active      []takedown.Hash
@@ -199,6 +200,7 @@ func (p *TakedownPlan) listRanges(ctx context.Context, resolver *files.Resolver)
 	if err != nil {
 		return nil, err
 	}
+	p.resolvedPath = top.Path()
 	var ranges takedown.Ranges
 	if top.IsDirectory() && top.Name == "" {
 		ranges = append(ranges, takedown.NewRange(p.CID.Key, 0, top.Root.Size))

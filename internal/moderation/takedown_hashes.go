@@ -2,6 +2,8 @@ package moderation
 
 import (
 	"context"
+	"path"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -36,10 +38,11 @@ func (p *TakedownPlan) AllowCopies() {
 }
 
 // hashPackedFiles returns, for each packed file of plan, the chunk that the file is outside a tree. An uploader can compute
-// that key, whereas the key of a pack depends on the neighboring files. It skips the files that are blocked already, and those
-// that do not arrive within the resolver's timeout, because no unavailable pack may prevent a takedown.
+// that key, whereas the key of a pack depends on the neighboring files. It skips the files that do not arrive within the
+// resolver's timeout, because no unavailable pack may prevent a takedown.
 func (c *Client) hashPackedFiles(ctx context.Context, plan *TakedownPlan) (hashed takedown.Ranges) {
-	packedFiles := plan.packedFiles[:min(len(plan.packedFiles), max(takedown.MaxRangeCount-plan.RangeCount, 0))]
+	maxHashCount := max(takedown.MaxRangeCount-plan.RangeCount, 0)
+	packedFiles := plan.packedFiles[:min(len(plan.packedFiles), maxHashCount)]
 	plan.packedFiles = nil
 	if len(packedFiles) == 0 {
 		return nil
@@ -50,10 +53,18 @@ func (c *Client) hashPackedFiles(ctx context.Context, plan *TakedownPlan) (hashe
 	if err != nil {
 		return nil
 	}
+	var readableFiles, blockedFiles []files.FileRange
+	for _, part := range packedFiles {
+		if blocked.Overlaps(part.Key, part.Start, part.End) {
+			blockedFiles = append(blockedFiles, part)
+		} else {
+			readableFiles = append(readableFiles, part)
+		}
+	}
 	var mutex sync.Mutex
 	var reads errgroup.Group
 	reads.SetLimit(hashConcurrency)
-	for _, run := range groupAdjacentFiles(packedFiles, blocked) {
+	for _, run := range groupAdjacentFiles(readableFiles) {
 		reads.Go(func() error {
 			data, err := c.Resolver.ReadRanges(ctx, run)
 			if err != nil {
@@ -69,21 +80,58 @@ func (c *Client) hashPackedFiles(ctx context.Context, plan *TakedownPlan) (hashe
 		})
 	}
 	_ = reads.Wait() // UnhashedCount reports the failures.
-	plan.HashedCount, plan.UnhashedCount = len(hashed), plan.UnhashedCount-len(hashed)
-	return hashed
+	inherited, inheritedCount := c.findInheritedHashes(ctx, plan, blockedFiles)
+	plan.HashedCount = len(hashed) + inheritedCount
+	plan.UnhashedCount -= plan.HashedCount
+	return append(hashed, inherited[:min(len(inherited), maxHashCount-len(hashed))]...)
 }
 
-// groupAdjacentFiles returns the runs of parts that are contiguous in one pack, without those that overlap blocked.
-func groupAdjacentFiles(parts []files.FileRange, blocked files.Blocklist) (runs [][]files.FileRange) {
+// findInheritedHashes returns the content hashes that takedowns of paths below plan.Path have for blockedFiles, which no holder
+// serves, and the number of those files. It ignores all other takedowns, whose hashes can be of files that plan does not cover.
+func (c *Client) findInheritedHashes(ctx context.Context, plan *TakedownPlan, blockedFiles []files.FileRange) (inherited takedown.Ranges, fileCount int) {
+	// Only the size of a hash tells which files it can belong to.
+	hashedSizesByPath := make(map[string]map[int64]bool)
+	for _, part := range blockedFiles {
+		for _, subjectPath := range listPathsBelow(plan.resolvedPath, part.Path) {
+			if hashedSizesByPath[subjectPath] == nil {
+				active, err := c.Backend.PublishTakedowns(ctx, newTakedownSubject(plan.CID, subjectPath), nil)
+				if err != nil {
+					return inherited, fileCount // UnhashedCount reports the others.
+				}
+				hashedSizesByPath[subjectPath] = make(map[int64]bool)
+				for _, next := range active.Ranges {
+					if !plan.baseRanges.HasChunk(next.Chunk) {
+						inherited = append(inherited, next)
+						hashedSizesByPath[subjectPath][int64(next.End)] = true
+					}
+				}
+			}
+			if hashedSizesByPath[subjectPath][part.FileSize] {
+				fileCount++
+				break
+			}
+		}
+	}
+	return inherited, fileCount
+}
+
+// listPathsBelow returns filePath and those of its ancestors that are below directory, the shortest first.
+func listPathsBelow(directory, filePath string) (paths []string) {
+	for ; len(filePath) > len(directory) && filePath != "."; filePath = path.Dir(filePath) {
+		paths = append(paths, filePath)
+	}
+	slices.Reverse(paths)
+	return paths
+}
+
+// groupAdjacentFiles returns the runs of parts that are contiguous in one pack.
+func groupAdjacentFiles(parts []files.FileRange) (runs [][]files.FileRange) {
 	type packOffset struct {
 		key    chunk.Key
 		offset int
 	}
 	runIndexesByEnd := make(map[packOffset]int)
 	for _, part := range parts {
-		if blocked.Overlaps(part.Key, part.Start, part.End) {
-			continue
-		}
 		index, isAdjacent := runIndexesByEnd[packOffset{part.Key, part.Start}]
 		if !isAdjacent {
 			index, runs = len(runs), append(runs, nil)

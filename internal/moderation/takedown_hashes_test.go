@@ -99,3 +99,28 @@ func TestTakedownOfADirectoryHashesItsReadableFilesUnlessItAllowsCopies(t *testi
 		}
 	})
 }
+
+// F862.
+func TestTakedownOfADirectoryInheritsTheHashesOfItsBlockedFiles(t *testing.T) {
+	for _, setSize := range []int{0, lookupSetSize} {
+		t.Run(fmt.Sprint("setSize=", setSize), func(t *testing.T) {
+			archivetest.Run(t, 5, map[string]int{"a": 200_000, "b": 10}, func(t *testing.T, a *archivetest.Archive) {
+				a.Contents["c"] = a.MakeData(30)
+				a.CID = must(a.NewClient().PutPath(t.Context(), writeCopies(a, "c"), lumen.PutOptions{Publisher: a.Publisher, AllowOwnerOnly: true, Onto: "test/site/d/e"})).CID
+				undoFile, undoDirectory := a.TakeDown("a"), a.TakeDown("d")
+				if setSize > 0 {
+					publishLargeSet(a, setSize)
+				}
+				client := a.NewClient()
+				plan := must(client.PlanTakedown(t.Context(), a.CID, ""))
+				if plan.HashedCount != 4 || plan.UnhashedCount != 0 {
+					t.Errorf("HashedCount is %d and UnhashedCount %d, expected 4 and 0", plan.HashedCount, plan.UnhashedCount)
+				}
+				must(0, client.TakeDown(t.Context(), plan, a.Moderator))
+				undoFile()
+				undoDirectory()
+				requireRefusedCopies(a, writeCopies(a, "a", "b", "c"), lumen.PutOptions{}, "copy of a", "copy of b", "copy of c")
+			})
+		})
+	}
+}

@@ -91,6 +91,9 @@ func (r Ranges) selectChunk(hash Hash) Ranges {
 	return r[start:end:end]
 }
 
+// HasChunk reports whether r has any byte of the chunk with the given hash.
+func (r Ranges) HasChunk(hash Hash) bool { return len(r.selectChunk(hash)) > 0 }
+
 // Overlaps reports whether r has any of the bytes [start, end) of the chunk named key.
 func (r Ranges) Overlaps(key chunk.Key, start, end int) bool {
 	_, isFound := r.findOverlap(key, start, end)
