@@ -192,6 +192,24 @@ func TestConflictingUpdatesTakeEffectOnce(t *testing.T) {
 	})
 }
 
+// F851: readers would see that edition until the other writer's entry hides it.
+func TestPreemptedUpdateWritesNoEntry(t *testing.T) {
+	runArchive(t, 6, node.Config{}, func(t *testing.T, a archive) {
+		client := a.addClient()
+		must(client.Record(t.Context(), catalog.Publication{Publisher: a.Publisher, Name: "letters", CID: makeCID(1)}))
+		preempt := sync.OnceValue(func() error {
+			_, err := replaceContent(a, client, "letters", makeCID(2))
+			return err
+		})
+		must(client.Update(t.Context(), a.Publisher, "letters", func(catalog.Entry) (catalog.Revision, error) {
+			return catalog.Revision{CID: makeCID(3), Save: preempt}, nil
+		}))
+		if editions := must(client.ListEditions(t.Context(), "test", "letters")); len(editions) != 3 || editions[2].CID != makeCID(3) {
+			t.Errorf("the editions are %+v, expected one for each writer, and the preempted one last", editions)
+		}
+	})
+}
+
 // replaceContent is an update that conflicts with every other.
 func replaceContent(a archive, client catalog.Client, name string, cid manifest.CID) (catalog.Entry, error) {
 	return client.Update(a.t.Context(), a.Publisher, name, func(catalog.Entry) (catalog.Revision, error) {

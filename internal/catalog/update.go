@@ -193,6 +193,10 @@ func (u *nameUpdate) publishRevision(ctx context.Context, revision revisedHead) 
 	if err := revision.Save(); err != nil {
 		return false, err
 	}
+	// Save can outlast another writer's timeout. Readers would then see the entry until that writer's hides it.
+	if isHighest, err := u.isHighest(ctx, entry); !isHighest {
+		return false, err
+	}
 	entry.CID = revision.CID
 	entry.Size = revision.Size
 	entry.Metadata = revision.Metadata
