@@ -38,8 +38,23 @@ The added read overlaps the save of the entry's chunk. In `TestMeasureCatalog` (
 It also put concurrent plain publications out of phase, and `TestConcurrentWritersGetDistinctEditions` then used up its 16 reservations in 7 of 24 runs, against none before.
 So a publication now backs off for a random time from its second conflict on.
 
-Both sides can see each other, so an operation can appear in two editions. The last of them counts, and precedes its acknowledgement. A publisher that runs a5fea08 reads no fence.
+A publisher that runs a5fea08 reads no fence.
 `TestHistoriesWithStallsAndCrashesAreSerial` stalls and crashes three writers at each request, and requires a serial order for the final edition.
+
+**Exactly once (F850, F851).** A writer that found a higher number looked for its changes in the latest edition. That is wrong if the next update has replaced the same path:
+it wrote again, and the roles swapped. An independent checker (a model) saw two commands add 70 editions in 150 s, and 23 replaced versions return in about 150 publications.
+The serial test had missed it, because its updates commute.
+
+| Option | Outcome |
+|---|---|
+| Read the highest number sooner, and back off | Not enough: a stall after the write still repeats the update |
+| Updates read the fence too | Kept as the first check, but not enough: any later update that skips a number raises it |
+| **An update's entry names its base, and a fenced writer follows the bases from the latest edition** | Chosen. It applies its changes again only if that chain skips its entry. The field is optional, and no release stores format 2. A fenced plain publication takes the same path |
+| Read the highest number once more between saving the pages and writing the entry | Added, for one round trip. A writer that was preempted meanwhile writes no entry that readers would see vanish |
+| Voters refuse an entry below a reservation | Not built. It would remove the rest of F851, but a read's write-back of a partly stored entry would then need a ballot of its own |
+
+If a reservation above the chain stays pending, the writer repeats the latest edition above it, since that reservation's entry could still hide the chain.
+In `TestConflictingUpdatesTakeEffectOnce`, three writers had added 192 editions and two had failed; they now add 3. On 20 real nodes, 2 or 3 commands for one path added one edition each in all 8 rounds.
 
 **Names that collide.** Comparing a new name with a flat directory of a million would download 35 MB. The search instead tries the spellings of one character after
 another, and follows only prefixes that the directory has.

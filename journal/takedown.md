@@ -68,7 +68,8 @@ Manifests have no hash of a packed file, so no reader can recognize it before it
 | **The statement also has the range of the chunk that the file is by itself, and the upload's scan looks up each small file's hash** | Chosen. Nodes, the protocol and stored statements do not change, and a5fea08 blocks the file's own CID. A takedown of such a CID also stops its upload in a tree |
 
 - The hashes made the preview of a takedown in force report twice its size. The statement now has the totals of the stored ranges, which earlier releases skip.
-- The moderator reads the files before the statement, since holders withhold them afterwards. For the same reason a file that is blocked already gets no hash (F862).
+- The moderator reads the files before the statement, since holders withhold them afterwards. For the same reason a file that is blocked already got no hash (F862).
+  A directory's takedown now copies the hashes of the takedowns below it, with one query for each path. It cannot copy from a wider one, or from another CID's: a statement does not say which hash is of which file, so it would block files that it does not cover.
 - A directory can have a common file, such as a license text, which nobody could then publish. `--allow-copies` is for that.
 - In a network with takedowns, the scan reads small files whole, instead of their first 64 KiB. An upload of a tree fails while its program knows the takedowns to be incomplete.
 

@@ -39,6 +39,8 @@ release answers with a reset. Only replies count, since a firewall may drop one 
 | Probe, wait 200 ms, dial, then send 10 rounds of probes | 1.36 s at the start, 1.43 s later |
 | **Send the 10 rounds during the dial, and again only if it has repeated its SYN** | 0.69 s, 0.85 s |
 
+Acknowledgments on accepted carriers first counted as proof that UDP works, so 4 of 4 blocked nodes that served a TCP reader never switched (F852). Without them, 4 of 4 answered over TCP after 1.2 s at most.
+
 ## Reading
 
 The link carries 45.7 Mbit/s of payload over TCP with that loss, or 17.5 s for the file.
