@@ -225,7 +225,9 @@ func (d *Downloader) measureHost() hostState {
 	}
 }
 
+// countArrivals also updates rampUp.pairRate.
 func (d *Downloader) countArrivals() arrivals {
 	stats := d.config.Endpoint.Transport.GetStats()
+	d.engine.downlink.rampUp.pairRate = transport.PayloadRatio * stats.PeakPairRate
 	return arrivals{byteCount: stats.ReceivedBytes, packetCount: stats.ReceivedPackets, missedCount: stats.MissedPackets, lastAt: stats.ReceivedAt}
 }

@@ -18,6 +18,8 @@ const (
 	// The capacity is expected to be earlyRampGain times the peak rate, and lateRampGain times once a rate has been
 	// sustained, since the last step overshoots by that factor.
 	earlyRampGain, lateRampGain = 3, 1.5
+	// The spacing of packet pairs raises either gain up to maxPairGain.
+	maxPairGain = 10
 )
 
 // burstMeter follows the latest run of packets that arrive faster than a given rate.
@@ -40,7 +42,8 @@ func (m *burstMeter) measureRate(current arrivals, minRate float64, jitter time.
 //
 // A source sends a range at the rate that it reports. If no train arrives nearly that fast, the link has spaced the
 // packets, and their rate is its capacity. Otherwise that rate is only a lower bound, and the capacity is expected to
-// be a multiple of it until a queue or loss appears.
+// be a multiple of it until a queue or loss appears. The packets of two sources can coincide, and then arrive at the
+// link's own spacing, so that multiple is larger if the link has passed a pair of packets faster.
 type rampUp struct {
 	burst burstMeter
 	// peakRate is the highest rate of a burst with an allowance for jitter, and trainRate that burst's exact rate.
@@ -48,6 +51,8 @@ type rampUp struct {
 	trainDuration       time.Duration
 	// sourceRate is the highest reported rate among the sources that have delivered a train.
 	sourceRate float64
+	// pairRate is transport.Stats.PeakPairRate, in payload bytes per second.
+	pairRate float64
 	// rememberedRate is the capacity according to an earlier process, or 0. It may be that of another link.
 	rememberedRate float64
 	// isOver is set from the first sign of a full link on.
@@ -85,8 +90,10 @@ func (r *rampUp) predictCapacity(firstRate float64, isLate bool) float64 {
 		return r.rememberedRate
 	case r.sourceRate == 0:
 		return firstRate
-	case isLate:
-		return lateRampGain * r.peakRate
 	}
-	return max(earlyRampGain*r.peakRate, firstRate)
+	pairRate := min(r.pairRate, maxPairGain*r.peakRate)
+	if isLate {
+		return max(lateRampGain*r.peakRate, pairRate)
+	}
+	return max(earlyRampGain*r.peakRate, pairRate, firstRate)
 }

@@ -94,3 +94,18 @@ func TestOnlyLossOnThePathsOfMostPacketsIsAnOverflow(t *testing.T) {
 		}
 	}
 }
+
+func TestPacketPairsRaiseOnlyALowerBound(t *testing.T) {
+	for _, c := range []struct{ trainRate, pairRate, minRate, maxRate float64 }{
+		{100, 100, 200, 300},
+		{100, 600, 590, 610},
+		{100, 1e5, 700, 1000}, // The host delivers in batches.
+		{20, 1e5, 17, 21},
+	} {
+		d := newLinkDriver(50e6)
+		d.current.lastAt += time.Second
+		d.rampUp.pairRate = transport.PayloadRatio * c.pairRate * megabit
+		d.receiveTrain(&path{uplinkRate: 100 * megabit}, 4*chunk.BlockSize, c.trainRate*megabit, 0)
+		assertRateWithin(t, "the expected rate", d.getRate(), c.minRate*megabit, c.maxRate*megabit)
+	}
+}

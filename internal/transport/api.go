@@ -240,6 +240,9 @@ type Stats struct {
 	ReceivedBytes, ReceivedPackets int64
 	// ReceivedAt is when the last of ReceivedBytes reached the host, however late it was read.
 	ReceivedAt time.Duration
+	// PeakPairRate is the highest rate, in IP bytes per second, at which one full packet has followed another packet. It
+	// exceeds the downlink's capacity if the link or the host delivers in batches. It is 0 without timestamps.
+	PeakPairRate float64
 	// BackgroundBytes is the part of SentBytes in packets of the classes after ClassRead.
 	BackgroundBytes int64
 	// MissedPackets counts the packet numbers that were passed over on receipt, and have not arrived since.

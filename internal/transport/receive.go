@@ -6,6 +6,9 @@ import (
 )
 
 func (e *Endpoint) receiveArrival(a *arrival, receivedAt instant) {
+	if gap := receivedAt - e.stats.ReceivedAt; gap > 0 && a.count == 1 && a.byteCount >= baseDatagramSize && !a.receivedAt.IsZero() {
+		e.stats.PeakPairRate = max(e.stats.PeakPairRate, float64(a.byteCount)/gap.Seconds())
+	}
 	e.stats.ReceivedAt = max(e.stats.ReceivedAt, receivedAt)
 	e.stats.ReceivedPackets += int64(a.count)
 	e.stats.ReceivedBytes += int64(a.byteCount)
