@@ -142,6 +142,14 @@ func (d *Downloader) ListHolders(key chunk.Key) []wire.Contact {
 	return holders
 }
 
+// IsHot reports whether the latest fetch of key met a crowd.
+func (d *Downloader) IsHot(key chunk.Key) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	saved, _ := d.engine.hints.Peek(key)
+	return saved.isHot
+}
+
 // SuggestHolders makes the next fetch of key ask holders before any lookup.
 func (d *Downloader) SuggestHolders(key chunk.Key, holders []wire.Contact) {
 	d.mu.Lock()

@@ -121,3 +121,19 @@ func TestParityBudgetLimitsOnlyLateChunks(t *testing.T) {
 		requireCost(f, t, "a late range after other reads", 2*time.Second, 16*len(buffer), readAt(1<<20))
 	})
 }
+
+func TestDownloadFetchesAParityListButNoParityInAdvance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := contenttest.PutProtectedFile(t)
+		delayShards(f, 0)
+		f.TakeRequests()
+		f.Download(t)
+		requests := f.TakeRequests()
+		isFetched := func(ref parity.Ref) bool {
+			return slices.ContainsFunc(requests, func(request download.Request) bool { return request.Key == ref.Key })
+		}
+		if hasList, hasParity := slices.ContainsFunc(f.Lists, isFetched), slices.ContainsFunc(f.Parity, isFetched); !hasList || hasParity {
+			t.Errorf("a list was fetched: %t, and a parity chunk: %t; expected only a list", hasList, hasParity)
+		}
+	})
+}

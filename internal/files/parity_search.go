@@ -36,9 +36,10 @@ type paritySearch struct {
 
 // ListScan is one caller's pass over the parity lists of scope.
 type ListScan struct {
-	resolver     *Resolver
-	scope        manifest.CID
-	isExhaustive bool
+	resolver *Resolver
+	scope    manifest.CID
+	// These are the fields of parity.Query.
+	isExhaustive, isSpeculative bool
 	// NotBefore excludes the empty result of any query that did not start after it.
 	NotBefore time.Time
 
@@ -50,6 +51,15 @@ type ListScan struct {
 // NewListScan starts a pass over the lists of scope. isExhaustive is that of parity.Query.
 func (r *Resolver) NewListScan(scope manifest.CID, isExhaustive bool) *ListScan {
 	return &ListScan{resolver: r, scope: scope, isExhaustive: isExhaustive, NotBefore: time.Now()}
+}
+
+// PrefetchParityList loads a list of scope into the cache, if the holders of its manifest know one. That saves a late
+// chunk two or three round trips. It returns when it has ended, or ctx has.
+func (r *Resolver) PrefetchParityList(ctx context.Context, scope manifest.CID) {
+	scan := &ListScan{resolver: r, scope: scope, isSpeculative: true, NotBefore: time.Now().Add(-emptySearchTTL)}
+	if candidate, isFound := scan.findCandidate(ctx, 0); isFound {
+		scan.readList(ctx, candidate)
+	}
 }
 
 // isConclusive reports whether the scan has met no failure that can have hidden a group.
@@ -71,10 +81,10 @@ func (s *ListScan) findCandidate(ctx context.Context, index int) (candidate pari
 	defer search.lock.Release(1)
 	if index >= len(search.candidates) && !search.emptyAt[s.isExhaustive].After(s.NotBefore) {
 		startTime := time.Now()
-		found, err := finder.FindParityLists(ctx, parity.Query{Manifest: s.scope.Key, Known: search.candidates, IsExhaustive: s.isExhaustive})
+		found, err := finder.FindParityLists(ctx, parity.Query{Manifest: s.scope.Key, Known: search.candidates, IsExhaustive: s.isExhaustive, IsSpeculative: s.isSpeculative})
 		search.candidates = append(search.candidates, found...)
 		s.Err = err
-		if err == nil && len(found) == 0 {
+		if err == nil && len(found) == 0 && !s.isSpeculative {
 			search.emptyAt[s.isExhaustive] = startTime
 		}
 	}

@@ -46,8 +46,11 @@ var (
 // Anyone can make up records without an authorization, so those count only if no table has others.
 // It finds nothing only if at least half of the nodes that it asks have answered.
 func (n *Node) FindParityLists(ctx context.Context, query parity.Query) ([]parity.Ref, error) {
+	if query.IsSpeculative && n.downloader.IsHot(query.Manifest) {
+		return nil, nil
+	}
 	if !n.config.Network.Open {
-		if found, err := n.searchParityLists(ctx, query, true); len(found) > 0 || err != nil {
+		if found, err := n.searchParityLists(ctx, query, true); len(found) > 0 || err != nil || query.IsSpeculative {
 			return found, err
 		}
 	}
@@ -59,7 +62,7 @@ func (n *Node) searchParityLists(ctx context.Context, query parity.Query, isAuth
 	search := &listSearch{node: n, query: query, isAuthorizedOnly: isAuthorizedOnly, hasAnswered: make(map[identity.NodeID]bool)}
 	defer search.requests.Wait()
 	defer cancel()
-	if found := search.askManifestHolders(ctx); len(found) > 0 {
+	if found := search.askManifestHolders(ctx); len(found) > 0 || query.IsSpeculative {
 		return found, nil
 	}
 	lookupCtx, cancelLookup := context.WithTimeout(ctx, quickLookupTime)

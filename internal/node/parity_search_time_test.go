@@ -44,12 +44,18 @@ func TestParitySearchOfANewReaderDoesNotAwaitCrashedNodes(t *testing.T) {
 func requireSearchWithoutLookup(t *testing.T, cluster *nodetest.Cluster, manifestKey chunk.Key) {
 	const roundTrip = 150 * time.Millisecond
 	reader := cluster.AddClient(nodetest.Options{Link: netem.NewLink(20e6, 100e6, roundTrip, 0)})
+	speculative := parity.Query{Manifest: manifestKey, IsSpeculative: true}
+	if found, err := reader.FindParityLists(t.Context(), speculative); len(found) > 0 || err != nil {
+		t.Errorf("a speculative search before the fetch of the manifest gave %d lists and error %v, expected no lookup", len(found), err)
+	}
 	if result := reader.Fetch(manifestKey); result.Err != nil {
 		t.Fatal(result.Err)
 	}
-	startTime := time.Now()
-	found, err := reader.FindParityLists(t.Context(), parity.Query{Manifest: manifestKey})
-	if elapsed := time.Since(startTime); len(found) == 0 || elapsed >= 2*roundTrip {
-		t.Errorf("%d lists and error %v after %v, expected a list within %v", len(found), err, elapsed, 2*roundTrip)
+	for _, query := range []parity.Query{{Manifest: manifestKey}, speculative} {
+		startTime := time.Now()
+		found, err := reader.FindParityLists(t.Context(), query)
+		if elapsed := time.Since(startTime); len(found) == 0 || elapsed >= 2*roundTrip {
+			t.Errorf("%d lists and error %v after %v, expected a list within %v", len(found), err, elapsed, 2*roundTrip)
+		}
 	}
 }

@@ -117,6 +117,8 @@ type downloader struct {
 	readSpans spanReader
 	// startedBytes is the content of the tasks that have entered the window.
 	startedBytes int64
+	// prefetches end with window.Context.
+	prefetches sync.WaitGroup
 
 	progressMutex sync.Mutex
 	writtenBytes  int64
@@ -208,6 +210,10 @@ func (d *downloader) checkLimits(totals manifest.Totals) error {
 
 // planFile passes one task for each distinct chunk of item to start, in order of first use.
 func (d *downloader) planFile(item files.Item, file *outputFile, start func(*task) error) error {
+	// Among several files, the others use the downlink while a late chunk waits for its list.
+	if d.output != nil && files.HasOwnScope(item.Content) && item.Content.Size == d.totalBytes {
+		d.prefetches.Go(func() { d.resolver.PrefetchParityList(d.window.Context, item.GetScope()) })
+	}
 	for offset := int64(0); offset < item.Content.Size; {
 		var batch []*task
 		tasks := make(map[manifest.Link]*task)
@@ -289,6 +295,7 @@ func (d *downloader) startWriterTask(t *task, output io.WriterAt) error {
 func (d *downloader) finish(err error) error {
 	// A manifest that was loaded ahead can still arrive.
 	defer d.stopReports()
+	defer d.prefetches.Wait()
 	return d.window.Wait(err)
 }
 

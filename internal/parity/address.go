@@ -38,6 +38,9 @@ type Query struct {
 	Known []Ref
 	// IsExhaustive asks many nodes, also those that have spilled records, before it finds nothing.
 	IsExhaustive bool
+	// IsSpeculative says that no chunk needs parity yet. Only the nodes that have just served the manifest are
+	// asked, and none if it is hot, so an empty result proves nothing.
+	IsSpeculative bool
 }
 
 // Accepts reports whether ref is a candidate that the query does not know.
