@@ -227,7 +227,7 @@ func (l *locator) probeClosest(now time.Time, count int) {
 			return
 		}
 		l.predicted = l.predicted[1:]
-		if isNew && l.probeCandidate(now, contact) {
+		if isNew && l.probeLikelyHolder(now, contact) {
 			count--
 		}
 	}
@@ -236,6 +236,21 @@ func (l *locator) probeClosest(now time.Time, count int) {
 			count--
 		}
 	}
+}
+
+// probeLikelyHolder is probeCandidate for a predicted or suggested holder.
+func (l *locator) probeLikelyHolder(now time.Time, contact wire.Contact) bool {
+	isSent := l.probeCandidate(now, contact)
+	if isSent {
+		l.likelySources = append(l.likelySources, l.findSource(contact))
+	}
+	return isSent
+}
+
+// isExpectedHolder reports whether s is listed or, until an answer lists the replicas, predicted. A holder beyond the
+// nodes closest to the key has no records, so the first answer often lists none.
+func (l *locator) isExpectedHolder(s *source) bool {
+	return s.isListed || len(l.replicas) == 0 && s.state == sourceProbing && slices.Contains(l.likelySources, s)
 }
 
 // probeCandidate reports whether it has sent a probe to contact.

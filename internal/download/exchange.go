@@ -124,7 +124,7 @@ func (f *fetch) addProbePayload(now time.Time, s *source, get wire.Get) wire.Get
 			get.MaxSize = duplicateSizeLimit
 		}
 	} else if f.mayProbeWithRange(now, s) && e.downlink.admitRequest(now) {
-		first, count := f.getUnrequested().subtract(s.damaged).findRun(f.getRangeBlocks(s))
+		first, count := f.getUnrequested().subtract(s.damaged).findRun(f.getRangeBlocks(now, s))
 		get.FirstBlock = uint16(first)
 		get.BlockCount = uint16(count)
 		get.Hashes = f.needsHashesFrom(s)

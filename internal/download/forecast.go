@@ -23,6 +23,9 @@ const (
 	pendingShare, maxPendingAge = 0.75, 350 * time.Millisecond
 	// A source that rejects or lags is expected back after minRecoveryTime, or twice as long as it has sent no block.
 	minRecoveryTime = 300 * time.Millisecond
+	// A range is rounded up to what its source sends in minRangeDuration, but at most to maxRoundedBlocks. No
+	// forecast is more exact, and each range has its own request and repair rows.
+	minRangeDuration, maxRoundedBlocks = 12 * time.Millisecond, 8
 )
 
 // offer is what one source can add to a fetch: rate bytes a second, after delay.
@@ -95,7 +98,7 @@ func (f *fetch) isDependable(s *source) bool {
 	return f.isServing(s) && s.damaged.isEmpty() && !f.isLagging(s) && f.mayUse(s)
 }
 
-// getPendingOffer returns what the listed holder of an open probe will probably offer. Without it the first
+// getPendingOffer returns what the expected holder of an open probe will probably offer. Without it the first
 // holder to answer, however slow, would get a whole window.
 func (f *fetch) getPendingOffer(now time.Time, probe *exchange) offer {
 	e, s := f.engine, probe.source
@@ -122,7 +125,7 @@ func (f *fetch) estimateSupplyTime(now time.Time, blockCount int, excluded *sour
 		}
 	}
 	for _, x := range f.exchanges {
-		isPending := x.source.state == sourceProbing && x.source.isListed && (!x.isOverdue || now.Sub(x.sentAt) < maxPendingAge)
+		isPending := x.source.state == sourceProbing && f.locator.isExpectedHolder(x.source) && (!x.isOverdue || now.Sub(x.sentAt) < maxPendingAge)
 		if isPending && !x.source.isRelayed() && !f.isHot { // The sources of a hot chunk mostly redirect.
 			offers = append(offers, f.getPendingOffer(now, x))
 		}
@@ -148,7 +151,8 @@ func (x *exchange) isStalled() bool { return x.lagTime > 0 || x.isOverdue && x.n
 func (f *fetch) countTimelyBlocks(now time.Time, s *source, deadline time.Duration) int {
 	own := f.getOffer(now, s)
 	if count := own.countBlocks(deadline); count >= 1 {
-		return int(math.Ceil(min(count, maxBlocks)))
+		minCount := min(own.rate*minRangeDuration.Seconds()/chunk.BlockSize, maxRoundedBlocks)
+		return int(math.Ceil(min(max(count, minCount), maxBlocks)))
 	}
 	isFaster := func(other *source) bool {
 		return f.isDependable(other) && f.getOffer(now, other).estimateBlockTime() < own.estimateBlockTime()

@@ -138,3 +138,20 @@ func TestLastBlockIsAssignedAlthoughSlowSourcesTogetherPrecedeTheFastest(t *test
 		}
 	}
 }
+
+func TestHolderWithoutRecordsLeavesBlocksToPredictedOnes(t *testing.T) {
+	first, second := newHolder(400*megabit), newHolder(400*megabit)
+	second.contact.AlwaysOn = true
+	second.extraDelay = 10 * time.Millisecond
+	first.listContacts = func(wire.Get) wire.Contacts { return nil }
+	m := newFastModel(t, first, second)
+	m.engine.alwaysOnRate = second.uplinkRate
+	request := m.addChunk(chunk.MaxSize)
+	request.IsUnordered = true
+	m.addHint(request, m.nodes)
+	m.startFetch(request)
+	m.finishWithin(time.Second)
+	if minBytes := chunk.MaxSize / 4; second.sentBytes < minBytes {
+		t.Errorf("the second holder sent %d bytes, expected at least %d", second.sentBytes, minBytes)
+	}
+}

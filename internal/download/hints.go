@@ -18,7 +18,7 @@ const (
 // hint is what a fetch has learned about a chunk. Another read of it, such as the next range, starts
 // there and not at the nodes closest to the key.
 type hint struct {
-	// serving had the chunk, of size bytes. others were listed, and have neither denied it nor failed.
+	// serving had the chunk, of size bytes. others were expected to, and have neither denied it nor failed.
 	serving, others wire.Contacts
 	replicas        []identity.NodeID
 	size            int
@@ -46,7 +46,7 @@ func (f *fetch) makeHint(now time.Time) hint {
 	for _, s := range slices.Backward(f.sources) {
 		if f.isServing(s) {
 			h.serving = append(h.serving, s.contact)
-		} else if s.isListed && s.mayHaveChunk() && !s.isOverdue() && len(h.others) < maxHintContacts {
+		} else if f.locator.isExpectedHolder(s) && s.mayHaveChunk() && !s.isOverdue() && len(h.others) < maxHintContacts {
 			h.others = append(h.others, s.contact)
 		}
 	}

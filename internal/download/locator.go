@@ -69,6 +69,8 @@ type locator struct {
 	isWaitingForDial bool
 	// predicted are the likely holders that have not been asked. It is nil until the search is exact.
 	predicted []wire.Contact
+	// likelySources are the predicted and the suggested holders that have been asked.
+	likelySources []*source
 	// unansweredCount counts the overdue probes less the answers, and answeredRound is the highest exchange.round answered.
 	unansweredCount, answeredRound int
 	// lookupAt is the time of the last request to a node that was not listed as a provider.

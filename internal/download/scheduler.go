@@ -16,6 +16,9 @@ const (
 	lossyRankTime = 5 * time.Second
 	// urgentRangeBlocks bounds the ranges at the end of a stream, so that a window overshoots little.
 	urgentRangeBlocks = 32
+	// The last chunks of a download are planned to end within plannedTimeShare of its remaining time. Otherwise
+	// one source can get all of it, and any delay there is the download's.
+	plannedTimeShare = 0.6
 	// cpuBoundRangeBlocks is the least range of a CPU-bound process, whose cost is mostly per request.
 	cpuBoundRangeBlocks = 8
 
@@ -111,7 +114,7 @@ func (s *stream) chooseAssignment(now time.Time) (best assignment) {
 		unrequested := f.getUnrequested()
 		// A chunk with distant sources ends earlier, so that its retransmissions overlap other chunks' bytes.
 		leadBytes := f.engine.downlink.getRate() * (1 + retransmissionRounds) * f.supply.roundTrip.Seconds()
-		urgency := float64(max(unrequested.count(), 1)) / max(float64(f.dueBytes)-leadBytes, chunk.BlockSize)
+		urgency := float64(max(unrequested.union(f.getStalledBlocks()).count(), 1)) / max(float64(f.dueBytes)-leadBytes, chunk.BlockSize)
 		if urgency <= bestUrgency {
 			continue
 		}
@@ -144,7 +147,11 @@ func (f *fetch) getUnrequested() blockSet {
 // source gets no more than it can deliver until f is due or, if that is too soon, until all sources end together.
 func (f *fetch) planAssignment(now time.Time, unrequested blockSet) (best assignment) {
 	var bestLoad float64
-	deadline := max(f.getDueTime(), f.estimateSupplyTime(now, unrequested.union(f.getStalledBlocks()).count(), nil))
+	dueTime := f.getDueTime()
+	if f.request.IsUnordered && f.stream.followingBytes == 0 {
+		dueTime = toDuration(plannedTimeShare * dueTime.Seconds())
+	}
+	deadline := max(dueTime, f.estimateSupplyTime(now, unrequested.union(f.getStalledBlocks()).count(), nil))
 	for _, s := range f.sources {
 		isBusy := !s.hasRoom(now) || f.isRampingUp(s) || f.isLagging(s) && slices.ContainsFunc(f.sources, f.isDependable)
 		if !f.canServe(s) || isBusy {
@@ -162,10 +169,7 @@ func (f *fetch) planAssignment(now time.Time, unrequested blockSet) (best assign
 		}
 		blocks := unrequested.subtract(s.damaged)
 		isHedge := blocks.isEmpty()
-		maxCount := f.getRangeBlocks(s)
-		if f.isUrgent(now, s.path) {
-			maxCount = min(maxCount, urgentRangeBlocks)
-		}
+		maxCount := f.getRangeBlocks(now, s)
 		if isHedge {
 			blocks = f.getHedgeable(now, s)
 		} else if maxCount = min(maxCount, f.countTimelyBlocks(now, s, deadline)); maxCount == 0 {
@@ -197,7 +201,7 @@ func (f *fetch) isRampingUp(s *source) bool {
 }
 
 // getRangeBlocks returns the size of the next range. Two fit a window, so s is never idle between them.
-func (f *fetch) getRangeBlocks(s *source) int {
+func (f *fetch) getRangeBlocks(now time.Time, s *source) int {
 	size := min(s.path.getWindow()/2, int(f.engine.downlink.getRate()*rangeDuration.Seconds()))
 	switch {
 	case s.path.isRejecting:
@@ -206,6 +210,9 @@ func (f *fetch) getRangeBlocks(s *source) int {
 		size = max(size, cpuBoundRangeBlocks*chunk.BlockSize)
 	}
 	size = min(size, int(f.engine.downlink.getUnprovenLimit()/4)) // The last range may exceed that limit.
+	if size > urgentRangeBlocks*chunk.BlockSize && f.isUrgent(now, s.path) {
+		return urgentRangeBlocks
+	}
 	return min(max(size/chunk.BlockSize, 1), wire.MaxRangeBlocks)
 }
 

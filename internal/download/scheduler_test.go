@@ -195,3 +195,22 @@ func TestRangesOfASourceThatSlowsDownAreHedgedWithoutABudget(t *testing.T) {
 	m.engine.overheadBudget = -maxOverheadBudget
 	m.finishWithin(2 * time.Second)
 }
+
+func TestUrgencyFollowsTheBytesThatAllStreamsLack(t *testing.T) {
+	// The downlink carries 37.5 MB in three round trips.
+	for _, c := range []struct {
+		followingBytes, otherBytes int64
+		isExpected                 bool
+	}{{20e6, 0, true}, {20e6, 1e9, false}, {50e6, 0, false}} {
+		m := newFastModel(t, newHolder(1000*megabit))
+		request, other := m.addChunk(chunk.MaxSize), m.addChunk(chunk.BlockSize)
+		request.IsUnordered = true
+		request.FollowingBytes = c.followingBytes
+		other.Stream = 1
+		other.FollowingBytes = c.otherBytes
+		m.startFetch(other)
+		if isUrgent := m.startFetch(request).isUrgent(m.now, &path{roundTrip: testRoundTrip}); isUrgent != c.isExpected {
+			t.Errorf("%+v: isUrgent is %t", c, isUrgent)
+		}
+	}
+}

@@ -16,6 +16,8 @@ const (
 	agingExponent, maxAgedSlowdown = 10, 3
 	// minAgedBytes keeps aged downloads behind the next two chunks of a video.
 	minAgedBytes = 2 * chunk.MaxSize
+	// Beyond maxComparedStreams, every stream is assumed to keep its share of the downlink.
+	maxComparedStreams = 8
 )
 
 // stream is the fetches of one Request.Stream, in the order in which they started.
@@ -86,7 +88,7 @@ func (f *fetch) getPriority(p *path) int64 {
 	if f.assembly == nil {
 		return chunk.BlockSize // Path caches count only the requests for a small chunk.
 	}
-	if f.request.IsUnordered && f.stream.followingBytes == 0 && f.getDueTime() < 2*p.roundTrip {
+	if f.request.IsUnordered && f.engine.downlink.getTransferTime(f.stream.getRemainingBytes()) < 2*p.roundTrip {
 		return min(f.remainingBytes, chunk.MaxSize)
 	}
 	return f.remainingBytes
@@ -110,12 +112,28 @@ func (f *fetch) isBulk() bool { return f.request.IsUnordered && f.request.Follow
 // stream they only take room in the caller's window, which costs less than repair rows do.
 func (f *fetch) isUrgent(now time.Time, p *path) bool {
 	s := f.stream
-	isMiddle := s.followingBytes > 0
+	dueBytes, isMiddle := s.getRemainingBytes(), false
 	if !f.request.IsUnordered {
+		dueBytes = f.dueBytes
 		isMiddle = now.Sub(s.startedAt) > stallThreshold/2 && s.totalBytes > maxWindow && s.fetches[len(s.fetches)-1] != f
 	}
-	// Each stream has only its share of the downlink.
-	return !f.isHot && !isMiddle && f.getDueTime() < 3*p.roundTrip/time.Duration(len(f.engine.streams.all))
+	return !f.isHot && !isMiddle && f.engine.estimateSharedTime(dueBytes) < 3*p.roundTrip
+}
+
+// getRemainingBytes includes the bytes of the fetches that s has yet to start.
+func (s *stream) getRemainingBytes() int64 { return s.missingBytes + s.followingBytes }
+
+// estimateSharedTime returns how long one stream needs for size bytes. The streams share the downlink equally, but
+// one that lacks fewer bytes, such as a lookup, takes no more than those.
+func (e *engine) estimateSharedTime(size int64) time.Duration {
+	if len(e.streams.all) > maxComparedStreams {
+		return e.downlink.getTransferTime(size * int64(len(e.streams.all)))
+	}
+	var totalBytes int64
+	for _, s := range e.streams.all {
+		totalBytes += min(s.getRemainingBytes(), size)
+	}
+	return e.downlink.getTransferTime(totalBytes)
 }
 
 // isNearlyComplete reports whether a stream of several chunks lacks under a 32nd of its bytes.

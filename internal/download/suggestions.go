@@ -83,7 +83,7 @@ func (l *locator) probeSuggested(now time.Time, count int) bool {
 		if !l.mayDial(now, contact) {
 			return true
 		}
-		if l.probeCandidate(now, contact) {
+		if l.probeLikelyHolder(now, contact) {
 			count--
 		}
 	}
