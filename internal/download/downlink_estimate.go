@@ -66,6 +66,9 @@ func (d *downlink) observeArrivals(now time.Time, current arrivals) {
 		d.overflow.samples = nil
 	}
 	d.rampUp.isOver = d.rampUp.isOver || d.isCongested()
+	if d.rampUp.tryResume(d.capacity, d.hasOverflowed || d.queueDelay > minQueueDelay) {
+		d.congestedCount = 0
+	}
 	d.updateJitter(elapsed)
 	d.updateCapacity(rate, elapsed)
 	d.updateGain(rate, elapsed)

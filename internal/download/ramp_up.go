@@ -18,6 +18,8 @@ const (
 	// The capacity is expected to be earlyRampGain times the peak rate, and lateRampGain times once a rate has been
 	// sustained, since the last step overshoots by that factor.
 	earlyRampGain, lateRampGain = 3, 1.5
+	// A link that carries resumptionGain times the rate at which it seemed full was not full.
+	resumptionGain = 1.25
 	// The spacing of packet pairs raises either gain up to maxPairGain.
 	maxPairGain = 10
 )
@@ -57,6 +59,25 @@ type rampUp struct {
 	rememberedRate float64
 	// isOver is set from the first sign of a full link on.
 	isOver bool
+	// endRate is the highest capacity with which the ramp-up has ended. hasEndRate is set if that includes the present end.
+	endRate    float64
+	hasEndRate bool
+}
+
+// tryResume takes the capacity after an interval, and reports whether that refutes the end of the ramp-up. The queues of two
+// busy sources look like one at the link, and without the ramp-up a fast link takes dozens of round trips to fill.
+func (r *rampUp) tryResume(capacity float64, isLinkFull bool) bool {
+	switch {
+	case !r.isOver:
+	case !r.hasEndRate:
+		r.endRate = max(r.endRate, capacity)
+		r.hasEndRate = true
+	case !isLinkFull && capacity > resumptionGain*r.endRate:
+		r.isOver = false
+		r.hasEndRate = false
+		return true
+	}
+	return false
 }
 
 func (r *rampUp) observeArrivals(current arrivals) {

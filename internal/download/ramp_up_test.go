@@ -109,3 +109,16 @@ func TestPacketPairsRaiseOnlyALowerBound(t *testing.T) {
 		assertRateWithin(t, "the expected rate", d.getRate(), c.minRate*megabit, c.maxRate*megabit)
 	}
 }
+
+func TestRampUpResumesOnlyIfTheLinkCarriesMoreThanAtItsEnd(t *testing.T) {
+	for laterRate, isExpected := range map[float64]bool{110 * megabit: false, 200 * megabit: true} {
+		d, p := newLinkDriver(500e6), &path{uplinkRate: 100 * megabit}
+		d.receiveTrain(p, 4*chunk.BlockSize, 100*megabit, 0)
+		d.rampUp.isOver = true
+		d.receiveTrain(p, chunk.MaxSize, 100*megabit, 0)
+		d.receiveTrain(p, 2*chunk.MaxSize, laterRate, 0)
+		if hasResumed := !d.rampUp.isOver; hasResumed != isExpected {
+			t.Errorf("the ramp-up has resumed at %.0f Mbit/s: %t, expected %t", laterRate/megabit, hasResumed, isExpected)
+		}
+	}
+}
