@@ -20,6 +20,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 - [link-estimates](link-estimates.md): three wrong estimates that made long runs slower.
 - [send-ratio](send-ratio.md): staying under 1.5 bytes sent per byte delivered, on any link.
 - [ramp-up](ramp-up.md): how a new reader learns its link, and what a policer may drop meanwhile.
+- [gigabit-tail](gigabit-tail.md): packet pairs, an early parity list, and twenty options for the slowest gigabit downloads.
 - [link-trials](link-trials.md): telling slow or lossy holders from a slow downlink.
 - [client-memory](client-memory.md): one memory budget, and a cache of blocks.
 - [read-ahead](read-ahead.md): read-ahead by each reader's rate, and turns when memory is short.
