@@ -22,6 +22,8 @@ released builds to a distributor.
 | 100,000 | 7,668 / 805 B/s | 1,860 / 130 B/s | 2.9 MB | 134 / 492 ms | 46 / 218 ms |
 | 400,000 | | | | 200 / 508 ms | 136 / 486 ms |
 
+That began at 16,384 live nodes, which the target just misses. After [a run of that size](target-drill.md) it begins at 8,192, and a home node among 20,000 receives / sends 405 / 64 B/s.
+
 The test has one follower. That a departure reaches a distributor is arithmetic: one of its 20 closest neighbors has to be one.
 
 ## Provider tables
