@@ -37,7 +37,7 @@ Both had been divided into short files, and had grown nonetheless: any method co
 
 | Type | Methods at a5fea08 | Before | After | Of those, exported |
 |---|---|---|---|---|
-| `node.Node` | 141 | 167 | 96 | 49 |
+| `node.Node` | 141 | 167 | 95 | 49 |
 | `repair.Service` | 96 | 104 | 27 | 18 |
 
 - **`Node` stays large.** Its exported methods are the interfaces of the backend and the testbed, and most others create one service.

@@ -9,13 +9,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/download"
 	"github.com/lumen-archive/lumen/internal/identity"
 	"github.com/lumen-archive/lumen/internal/keyspace"
+	"github.com/lumen-archive/lumen/internal/lookup"
 	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/provider"
 	"github.com/lumen-archive/lumen/internal/reconcile"
 	"github.com/lumen-archive/lumen/internal/routing"
+	"github.com/lumen-archive/lumen/internal/rpc"
 	"github.com/lumen-archive/lumen/internal/wire"
 )
 
@@ -49,17 +52,35 @@ func (n *Node) FindParityLists(ctx context.Context, query parity.Query) ([]parit
 	if query.IsSpeculative && n.downloader.IsHot(query.Manifest) {
 		return nil, nil
 	}
+	finder := parityFinder{endpoint: n.endpoint, finder: n.finder, holders: n.downloader, startFetch: n.StartFetch, isAuthentic: n.authorizations.isAuthentic}
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
 	if !n.config.Network.Open {
-		if found, err := n.searchParityLists(ctx, query, true); len(found) > 0 || err != nil || query.IsSpeculative {
+		if found, err := finder.searchParityLists(ctx, query, true); len(found) > 0 || err != nil || query.IsSpeculative {
 			return found, err
 		}
 	}
-	return n.searchParityLists(ctx, query, false)
+	return finder.searchParityLists(ctx, query, false)
 }
 
-func (n *Node) searchParityLists(ctx context.Context, query parity.Query, isAuthorizedOnly bool) ([]parity.Ref, error) {
-	ctx, cancel := n.bindContext(ctx)
-	search := &listSearch{node: n, query: query, isAuthorizedOnly: isAuthorizedOnly, hasAnswered: make(map[identity.NodeID]bool)}
+// holderHints is the part of download.Downloader that remembers who has served a chunk.
+type holderHints interface {
+	ListHolders(key chunk.Key) []wire.Contact
+	SuggestHolders(key chunk.Key, holders []wire.Contact)
+}
+
+// parityFinder searches provider tables for the parity lists of a manifest.
+type parityFinder struct {
+	endpoint    *rpc.Endpoint
+	finder      *lookup.Finder
+	holders     holderHints
+	startFetch  fetchStarter
+	isAuthentic func(chunk.Key, identity.Authorization) bool
+}
+
+func (f parityFinder) searchParityLists(ctx context.Context, query parity.Query, isAuthorizedOnly bool) ([]parity.Ref, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	search := &listSearch{parityFinder: f, query: query, isAuthorizedOnly: isAuthorizedOnly, hasAnswered: make(map[identity.NodeID]bool)}
 	defer search.requests.Wait()
 	defer cancel()
 	if found := search.askManifestHolders(ctx); len(found) > 0 || query.IsSpeculative {
@@ -67,13 +88,13 @@ func (n *Node) searchParityLists(ctx context.Context, query parity.Query, isAuth
 	}
 	lookupCtx, cancelLookup := context.WithTimeout(ctx, quickLookupTime)
 	defer cancelLookup()
-	closest, err := n.finder.EstimateClosest(lookupCtx, identity.NodeID(query.Manifest))
+	closest, err := f.finder.EstimateClosest(lookupCtx, identity.NodeID(query.Manifest))
 	if err != nil && lookupCtx.Err() != nil {
 		// If the nodes that have answered so far fail, the complete lookup decides.
 		if found, _ := search.askInOrder(ctx, closest[:min(len(closest), quickSearchWidth/2)]); len(found) > 0 {
 			return found, nil
 		}
-		closest, err = n.finder.EstimateClosest(ctx, identity.NodeID(query.Manifest))
+		closest, err = f.finder.EstimateClosest(ctx, identity.NodeID(query.Manifest))
 	}
 	if err != nil {
 		return nil, wrapTimeout(ctx, err)
@@ -82,16 +103,16 @@ func (n *Node) searchParityLists(ctx context.Context, query parity.Query, isAuth
 	if len(found) > 0 || !query.IsExhaustive {
 		return found, err
 	}
-	neighborhood, err := n.finder.FindTables(ctx, query.Manifest, exhaustiveSearchWidth)
+	neighborhood, err := f.finder.FindTables(ctx, query.Manifest, exhaustiveSearchWidth)
 	if err != nil {
 		return nil, wrapTimeout(ctx, err)
 	}
 	return search.askInOrder(ctx, neighborhood.Closest)
 }
 
-// listSearch is one call of FindParityLists.
+// listSearch is one call of searchParityLists.
 type listSearch struct {
-	node             *Node
+	parityFinder
 	query            parity.Query
 	isAuthorizedOnly bool
 	hasAnswered      map[identity.NodeID]bool
@@ -109,7 +130,7 @@ type listAnswer struct {
 // askManifestHolders asks the nodes that have just served the manifest, which takes neither a lookup nor a handshake.
 // They are among the closest to a list's key too, so they have its records and probably the list itself.
 func (s *listSearch) askManifestHolders(ctx context.Context) []parity.Ref {
-	holders := s.node.downloader.ListHolders(s.query.Manifest)
+	holders := s.holders.ListHolders(s.query.Manifest)
 	if len(holders) == 0 || len(s.query.Known) > 0 {
 		return nil
 	}
@@ -117,7 +138,7 @@ func (s *listSearch) askManifestHolders(ctx context.Context) []parity.Ref {
 	defer cancel()
 	found, _ := s.askInOrder(ctx, holders) // After a failure, the closest nodes decide.
 	for _, ref := range found {
-		s.node.downloader.SuggestHolders(ref.Key, holders)
+		s.holders.SuggestHolders(ref.Key, holders)
 	}
 	return found
 }
@@ -164,11 +185,11 @@ func (s *listSearch) listCandidates(ctx context.Context, contact wire.Contact) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
-	peer := reconcile.Peer{Caller: s.node.endpoint, Contact: contact, SizeTag: new(parity.GetSizeTag(s.query.Manifest)), IsAuthorizedOnly: s.isAuthorizedOnly}
+	peer := reconcile.Peer{Caller: s.endpoint, Contact: contact, SizeTag: new(parity.GetSizeTag(s.query.Manifest)), IsAuthorizedOnly: s.isAuthorizedOnly}
 	var candidates []provider.Group
 	err = peer.ListGroups(ctx, keyspace.Set{parity.GetKeyRange(s.query.Manifest)}, nil, func(groups []provider.Group) error {
 		for _, group := range groups {
-			if len(s.listRefs(group)) > 0 && (!s.isAuthorizedOnly || s.isAuthentic(group)) {
+			if len(s.listRefs(group)) > 0 && (!s.isAuthorizedOnly || s.isAuthentic(group.Key, group.Authorization)) {
 				candidates = append(candidates, group)
 			}
 		}
@@ -196,15 +217,10 @@ func (s *listSearch) listCandidates(ctx context.Context, contact wire.Contact) (
 	return found, err
 }
 
-func (s *listSearch) isAuthentic(group provider.Group) bool {
-	err := s.node.authorizer.Verify(group.Key, group.Authorization)
-	return err == nil || errors.Is(err, identity.ErrRevoked)
-}
-
 // preferManifestPublisher puts first the candidates of the key that authorized the manifest, which the
 // lists of other publishers therefore cannot hide.
 func (s *listSearch) preferManifestPublisher(ctx context.Context, contact wire.Contact, candidates []provider.Group) []provider.Group {
-	manifest, _ := reconcile.ListKey(ctx, s.node.endpoint, contact, s.query.Manifest) // A failure leaves the order as it is.
+	manifest, _ := reconcile.ListKey(ctx, s.endpoint, contact, s.query.Manifest) // A failure leaves the order as it is.
 	var preferred, others []provider.Group
 	for _, group := range candidates {
 		if group.Authorization.GetPublisher() == manifest.Authorization.GetPublisher() {
@@ -232,6 +248,6 @@ func (s *listSearch) selectRef(ctx context.Context, group provider.Group) (ref p
 	if refs := s.listRefs(group); len(refs) == 1 {
 		return refs[0], true
 	}
-	result := <-s.node.StartFetch(ctx, download.Request{Key: group.Key, Size: download.UnknownSize, Timeout: listingTimeout / maxCandidatesPerAnswer})
+	result := <-s.startFetch(ctx, download.Request{Key: group.Key, Size: download.UnknownSize, Timeout: listingTimeout / maxCandidatesPerAnswer})
 	return parity.Ref{Key: group.Key, Size: len(result.Data)}, result.Err == nil
 }
