@@ -143,6 +143,7 @@ its time; [docs/](../docs/) describes the present. [bugs/](bugs/) has a record o
 
 - [baseline](baseline.md): the untuned version, and its rooflines.
 - [first-release-benchmarks](first-release-benchmarks.md): each goal beside the first release's figure.
+- [earlier-benchmarks](earlier-benchmarks.md): figures of later commits, which the manual replaced or did not repeat.
 - [libp2p](libp2p.md): a comparison with a tuned go-libp2p.
 - [harder-workloads](harder-workloads.md): the heavy scenarios on real processes.
 - [where-the-time-goes](where-the-time-goes.md): what a download waits for, and the question for a run at full size.

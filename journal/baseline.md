@@ -50,7 +50,7 @@ The baseline has no caches, so these are its figures for `peak-cold` too; that f
 
 ## Against the current code
 
-docs/benchmarks.md has the figures. Both ran in the current testbed, with `B` set to their own `lumen-lab`. The hypervisor
+[first-release-benchmarks](first-release-benchmarks.md) has the figures. Both ran in the current testbed, with `B` set to their own `lumen-lab`. The hypervisor
 withheld CPU during the runs of seeds 1 and 2, and not during those of seed 3.
 
 ```sh

@@ -1,6 +1,6 @@
 # The rebuilt code on 20,000 nodes
 
-docs/benchmarks.md has the figures of `drill` at 7b3324c. This is what the run found.
+[earlier-benchmarks](earlier-benchmarks.md#20000-nodes) has the figures of `drill` at 7b3324c. This is what the run found.
 
 ## The rehearsal showed none of it
 

@@ -56,7 +56,7 @@ best, and it sends more bytes. Both of Lumen's runs were on a host 85% busy.
 
 ## Alternately, on a machine of their own
 
-At 345d800; docs/benchmarks.md has the figures. Without loss, libp2p was as before within 18%, so the busy host had not been its
+At 345d800; [first-release-benchmarks](first-release-benchmarks.md) has the figures. Without loss, libp2p was as before within 18%, so the busy host had not been its
 problem. Its two runs with loss met a hypervisor that withheld much CPU: the accelerated client did not finish its crawl, and the run
 with pieces dropped 23,524 packets outside the links. The first two rows with loss there are still those of the table above.
 

@@ -52,7 +52,7 @@ Rehearsals on 20 machines sized it. `peak` on 60 cores, which is 1,200 at full s
 25 s, had no violation; downloads that started in those seconds had a p50 of 1.24 and a worst of 4.2.
 
 So the run used 1,600 cores, at c8e03ef. Starting the machines took longer than planned, and left time for only the
-first two phases. docs/benchmarks.md has the figures. What it showed:
+first two phases. [first-release-benchmarks](first-release-benchmarks.md) has the figures. What it showed:
 
 - On the machine that we watched, all nodes had joined after 15 s, and its files were uploaded after 55 s. No machine
   reported an error, where the run at a fifth of the load had 21.
@@ -108,7 +108,7 @@ next 60 s had a p50 of 1.26 and a worst of 2.13 (55), and the crowd 1.19 and 1.5
 
 ## 200 machines of four cores
 
-We could not get 1,600 cores again, so three runs shared 800, at 6b0292d. docs/benchmarks.md has the figures.
+We could not get 1,600 cores again, so three runs shared 800, at 6b0292d. [first-release-benchmarks](first-release-benchmarks.md) has the figures.
 
 - **The drift is gone.** At the full load per node, the median slowdown of each 10 s stayed at 1.09-1.11, where it had risen
   from 1.13 to 1.37, and a machine rejected 9 requests a second throughout. The real network added 3 ms at the median and

@@ -12,7 +12,7 @@ uploads keeps to its uplink's pace, or refusals would use it up at once. The plo
 
 One run of 914fb61 and the second fix below: real processes on two machines of 8 cores, of which they used 6.3.
 
-![The hour](../docs/soak.svg)
+![The hour](soak.svg)
 
 All 5,452 downloads succeeded, with a slowdown of 1.03 / 1.08 and at most 1.48, and a send ratio of 1.12. No promise was violated.
 The disks filled between minutes 18 and 32; 63 uploads were saved, and 65 refused.

@@ -90,7 +90,7 @@ Lookups took 212 to 228 ms at the median, against 53 to 58 ms on empty disks. Th
 
 ## Gigabit readers on 1,000 nodes
 
-`peak-gigabit` at a6fb82f0 and with a5fea08's product, alternately, by the command in [the benchmarks](../docs/benchmarks.md#gigabit-readers-and-crashes).
+`peak-gigabit` at a6fb82f0 and with a5fea08's product, alternately, by the command in [the earlier figures](earlier-benchmarks.md#gigabit-readers-and-crashes).
 Seeds 1 to 3 are pooled from `--downloads`: 1,009 downloads, 277 of them by new readers. Each cell is **a5fea08 → a6fb82f0**. The causes are those of
 `download.typical` (the middle half) and `download.slowest` (1%), as means in units of the ideal time.
 
@@ -121,7 +121,7 @@ The slowest 6 spend 5.6 ideal times in the tail, against 2.6 before: at seed 3, 
 
 ## The earlier run on 20,000 nodes
 
-`drill` at 7b3324c. [The benchmarks](../docs/benchmarks.md#20000-nodes) have its other figures. `--label crowd` selects the crowd.
+`drill` at 7b3324c. [The earlier figures](earlier-benchmarks.md#20000-nodes) have its other figures. `--label crowd` selects the crowd.
 
 ```sh
 lumen-lab run scenarios/drill.toml --seed 4711 --host-sync --hosts ... --setup-time 150s

@@ -32,7 +32,7 @@ The slowest lookup of `drill` at seed 1 took 22 s. All 5 of its signers were dow
 ## `hot-key-defaults` on 32 cores
 
 ef7ff89 and the second release (f5e6ecf) ran alternately on an otherwise idle machine, with all 1,000 nodes and 5,000 hot requests a second for 60 s.
-The other load was a third of `peak`, with 1 GB of files. [The benchmarks](../../docs/benchmarks.md#against-the-second-release) have the command.
+The other load was a third of `peak`, with 1 GB of files. [The earlier figures](../earlier-benchmarks.md#against-the-second-release) have the command.
 
 | Seed | Build | Hot requests, all successful | Their p99, ms | Neighbors' failed lookups | Mean CPU use | Violations |
 |---|---|---|---|---|---|---|
