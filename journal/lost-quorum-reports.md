@@ -58,11 +58,14 @@ so all checks go to that.
 
 | Voters cut off | Before: 160, 640, 2,560 nodes | Now |
 |---|---|---|
-| 2 | 281, 585, 1,976 | 254, 263, 283 |
-| 6 | 308, 929, 3,364 | 274, 338, 362 |
-| 17 | 284, 680, 2,411 | 224, 300, 346 |
+| 2 | 281, 585, 1,976 | 255, 285, 282 |
+| 6 | 308, 929, 3,364 | 275, 338, 370 |
+| 17 | 284, 680, 2,411 | 231, 306, 345 |
 
 In each of the new runs, all nodes were healthy 2 minutes after the end. With reports to 10 peers instead of 3, the last row was 234 and 399 for the first two sizes.
 
-**Costs.** A change of a condition costs every node 10 calls. A dishonest node can make the network report a false problem until the next check, and repeat that every 32 s for each shard and condition.
+The simulator's one shard hid a burst. On 400 real nodes in virtual time, a fifth was cut off for 67 s. The shards then recovered one after the other, and each sent its own alerts: 3,291 calls a second over the
+busiest 16 s, against 595 before. A node now sends the alerts of all shards together, at most every 8 s, which gives 569. The new design has not run on a large network.
+
+**Costs.** While conditions change, every node makes up to 10 calls in 8 s, to random peers. A dishonest node can cause that too, and make the network report a false problem until the next check.
 So a relayed problem does not count where a lost quorum makes a node trust another list. A node of a large network whose own link is broken no longer finds that out by a check of the voters.

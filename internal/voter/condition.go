@@ -27,6 +27,8 @@ const (
 	checkingNodeCount = 128
 	// alertCount peers get each alert, which then reaches 99% after the loss of half of the nodes. A report needs only one confirmation.
 	alertCount, reportCount = 10, 3
+	// alertInterval bounds the calls of a node while the shards change their conditions one after the other.
+	alertInterval = 8 * time.Second
 	// conditionHedgeDelay is how long a check or the gossip waits for one peer before it asks others.
 	conditionHedgeDelay = 2 * time.Second
 	// maxGossipAttempts reach two running peers with a probability of 99% after the loss of 40% of the nodes.
@@ -52,9 +54,9 @@ type conditionState struct {
 	// dissent is the other condition with which dissenter, the latest peer of the gossip, has answered.
 	dissent   Condition
 	dissenter identity.PublicKey
-	// These times bound the calls that peers can cause. nextAlertTimes is indexed by the alert's condition.
+	// These times bound the calls that peers can cause.
 	nextCheckTime, nextReportTime time.Duration
-	nextAlertTimes                [ConditionNoWriteQuorum + 1]time.Duration
+	hasPendingAlert               bool
 }
 
 // Condition says which operations a shard supports. No quorum depends on it.
@@ -150,7 +152,7 @@ func (s *shard) receiveAlert(from caller, request wire.ShardRequest) {
 	report, isValid := s.decodeReport(request.AlertCondition, request.AlertAgeMs, true)
 	if isValid && !from.isClient && !s.isVoter() && report.condition != s.condition && s.isOutdatedBy(report) {
 		s.setCondition(report)
-		s.sendAlert()
+		s.queueAlert()
 	}
 }
 
@@ -169,10 +171,10 @@ func (s *shard) setCondition(report conditionReport) {
 	if previous.condition == ConditionUnknown {
 		return
 	}
-	s.conditionChangeTime = s.now
+	s.conditionChangeTime, s.hasPendingAlert = s.now, false
 	switch {
 	case report.condition == ConditionHealthy || !report.isRelayed && s.now < s.reportedUntil:
-		s.sendAlert()
+		s.queueAlert()
 	case !report.isRelayed && s.now >= s.nextReportTime:
 		s.nextReportTime = s.now + probeInterval
 		targets := s.member.getAlertTargets()
@@ -180,10 +182,23 @@ func (s *shard) setCondition(report conditionReport) {
 	}
 }
 
-func (s *shard) sendAlert() {
-	if s.now >= s.nextAlertTimes[s.condition] {
-		s.nextAlertTimes[s.condition] = s.now + probeInterval
-		s.notifyPeers(s.member.getAlertTargets(), wire.ShardRequest{AlertCondition: uint8(s.condition), AlertAgeMs: uint32((s.now - s.conditionTime).Milliseconds())})
+func (s *shard) queueAlert() {
+	s.hasPendingAlert = true
+	if m := s.member; !m.alerting.isRunning() {
+		m.alerting = m.startTask(m.sendAlerts)
+	}
+}
+
+// sendAlerts sends the pending alerts of all shards in shared calls, once in alertInterval.
+func (m *member) sendAlerts(t *task) {
+	for !t.isCanceled && slices.ContainsFunc(m.shards, func(s *shard) bool { return s.hasPendingAlert }) {
+		for _, s := range m.shards {
+			if s.hasPendingAlert {
+				s.hasPendingAlert = false
+				s.notifyPeers(m.getAlertTargets(), wire.ShardRequest{AlertCondition: uint8(s.condition), AlertAgeMs: uint32((m.now - s.conditionTime).Milliseconds())})
+			}
+		}
+		t.waitUntil(m.now+alertInterval, func() bool { return false })
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lumen-archive/lumen/internal/wire"
 )
 
 var loadHostCount = flag.Int("load-nodes", 640, "number of nodes of the larger network of TestVoterLoadIsIndependentOfTheNetworkSize")
@@ -64,5 +66,23 @@ func TestVoterLoadIsIndependentOfTheNetworkSize(t *testing.T) {
 				t.Error("expected at most half as many again in the larger network")
 			}
 		})
+	}
+}
+
+func TestFlappingAlertsCauseOneCallForEachTargetAndInterval(t *testing.T) {
+	c := startLargeNetwork(1, 3*seatCount)
+	defer c.stopAll()
+	receiver := c.hosts[len(c.hosts)-1]
+	receiver.isolatedUntil = noDeadline
+	c.advanceTime(probeInterval - (c.now-receiver.process.startTime)%probeInterval + probeInterval/2 + time.Second) // The gossip has ended.
+	receiver.process.requestCount = 0
+	for _, condition := range []Condition{ConditionHealthy, ConditionNoReadQuorum, ConditionNoWriteQuorum, ConditionHealthy} {
+		c.advanceTime(3 * time.Second / 2)
+		receiver.process.applyEvent(func() {
+			receiver.getShard().receiveAlert(caller{}, wire.ShardRequest{AlertCondition: uint8(condition)})
+		})
+	}
+	if count := receiver.process.requestCount; count != alertCount {
+		t.Errorf("%d requests within alertInterval, expected %d", count, alertCount)
 	}
 }

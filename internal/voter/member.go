@@ -63,11 +63,11 @@ type member struct {
 	// changeTime is when a list or the profile last changed. Retries back off from it.
 	changeTime time.Duration
 	// leaveCount is the number of calls of leaveSeats in progress.
-	leaveCount             int
-	isCaughtUp             bool
-	founding               foundingState
-	maintaining, gossiping *task
-	nextExchangeTime       time.Duration
+	leaveCount                       int
+	isCaughtUp                       bool
+	founding                         foundingState
+	maintaining, gossiping, alerting *task
+	nextExchangeTime                 time.Duration
 	// isTurnPending means that a call of requestTurn is in progress.
 	isTurnPending bool
 	// alertTargets get this node's alerts until nextAlertSampleTime.
