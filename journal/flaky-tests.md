@@ -131,6 +131,11 @@ suspected the admin test's node of taking the default UDP port, wrongly: on a lo
 
 A canceled read-ahead read `filestest.Store.BeforeFetch` while a test assigned it. Such hooks are now a `filestest.Hook`, which has a lock.
 
+## An expected failure that repair sometimes avoided
+
+`TestRepairOutrunsTheLossOfOneDiskEverySecond` expects the loss of a chunk (K5), and failed whenever repair won the race: in 2 of about 500 subtests,
+one of them at 41740094. One surviving chunk does not show that K5 is fixed. The test now repeats the same faults for up to 4 chunks, and reports a fix only if all survive.
+
 ## Second opinions on changed tests
 
 Each is by a model that did not write the change.

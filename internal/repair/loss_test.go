@@ -35,17 +35,22 @@ func runAtEachReplicaCount(t *testing.T, test func(n *network, replicaCount int)
 }
 
 // This is a limit of docs/maintenance.md. With one loss every 5 s, the chunk survives in most runs, but not in all.
+// With one every second, it survives in about 1 run of 250, so the promise holds only if each of several chunks does.
 func TestRepairOutrunsTheLossOfOneDiskEverySecond(t *testing.T) {
+	const chunkCount = 4
 	runAtEachReplicaCount(t, func(n *network, replicaCount int) {
-		saved, _ := n.Save(n.client, n.MakeData(1000))
-		n.waitForReplicas(saved.Key, replicaCount, 5*time.Minute)
-		for _, holder := range n.listHolders(saved.Key) {
-			n.restartWithoutChunks(holder)
-			time.Sleep(time.Second)
-		}
 		var violation error
-		if len(n.listHolders(saved.Key)) == 0 {
-			violation = errors.New("the chunk has no replica left")
+		for index := 0; index < chunkCount && violation == nil; index++ {
+			n.WaitUntilReady(n.Nodes...)
+			saved, _ := n.Save(n.client, n.MakeData(1000))
+			n.waitForReplicas(saved.Key, replicaCount, 5*time.Minute)
+			for _, holder := range n.listHolders(saved.Key) {
+				n.restartWithoutChunks(holder)
+				time.Sleep(time.Second)
+			}
+			if len(n.listHolders(saved.Key)) == 0 {
+				violation = errors.New("the chunk has no replica left")
+			}
 		}
 		knownbug.ExpectFailure(n.t, "K5", violation)
 	})
