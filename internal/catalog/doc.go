@@ -1,6 +1,6 @@
 // Package catalog records uploads and resolves names. An entry is a statement that its publisher signs, and
 // that the voters of its name's shard store. It is also saved as a chunk, from which a shard is rebuilt after the
-// loss of its voters. docs/catalog.md is the specification.
+// loss of its voters. docs/catalog.md has the model, and docs/formats.md the encodings.
 //
 // # Protocol
 //

@@ -24,7 +24,7 @@ var (
 	filledEntryCount = flag.Int("fill-entries", 5_000_000, "number of entries of TestFillDevnet")
 )
 
-// encodeLogRecord returns a record of the file in docs/statements.md.
+// encodeLogRecord returns a record of the file that voter/statement_file.go specifies.
 func encodeLogRecord(data []byte, info voter.StatementInfo) []byte {
 	body := slices.Concat(info.Subject[:], info.Signer[:], binary.BigEndian.AppendUint64(nil, info.Edition), []byte{byte(info.Kind), info.Priority}, data)
 	header := binary.BigEndian.AppendUint32(nil, uint32(len(data)))

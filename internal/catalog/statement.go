@@ -15,7 +15,7 @@ import (
 	"github.com/lumen-archive/lumen/internal/voter"
 )
 
-// Each statement starts with one of these, which have magicSize bytes. docs/catalog.md has the layouts.
+// Each statement starts with one of these, which have magicSize bytes. docs/formats.md has the layouts.
 const (
 	magicEntry1      = "lumen-catalog/1\n"
 	magicEntry2      = "lumen-catalog/2\n"

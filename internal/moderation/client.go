@@ -1,5 +1,3 @@
-// Package moderation turns paths and names into the byte ranges that nodes withhold: a takedown for the whole
-// network, or a denylist for one operator. Package takedown has the signed statements that nodes exchange.
 package moderation
 
 import (

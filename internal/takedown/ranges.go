@@ -1,5 +1,3 @@
-// Package takedown keeps the moderators' statements on every node, and says which bytes they block.
-// docs/takedown.md is the specification.
 package takedown
 
 import (

@@ -1,6 +1,6 @@
 // Package voter decides not-found, and stores the catalog's statements. Each saved key leaves a mark on the
 // voters of its shard: a write needs 5 of them, and a denial needs all but 4. docs/not-found.md and
-// docs/statements.md have the model, the assumptions and the formats.
+// docs/formats.md have the model, the assumptions and the formats.
 //
 // The protocol does no I/O and is deterministic: it runs as coroutines of one machine, which takes
 // events and the time. Service connects a machine to the network and the disk.
