@@ -59,3 +59,6 @@ A holder with a fast uplink gains nothing, and a stopped one fails the next requ
 
 Each waiting reader also searched for the four dead holders every 4 s, since 15 s without a block made that urgent. Only the time that is left until the timeout now does.
 `FIND_NODE` fell from about 19,000 to 6,000 a run, and the bytes sent from 30 to 21 for each of the 10 kB delivered. Over half of the rest is initiations to the dead holders.
+
+With that, 15 runs as they come left at least 8 s, and 2 of 15 with the frozen estimate had one `holders_busy` timeout. The report of the crowd came after 20 s, and only the wait
+after it counted. Now the whole wait does: in 18 further runs, 14 of them frozen, nobody timed out, and the longest wait of each run had the full 30 s left.

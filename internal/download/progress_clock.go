@@ -77,7 +77,7 @@ func (c *progressClock) addTime(elapsed time.Duration, cause waitCause) {
 		c.backlogTime += elapsed
 	}
 	if cause == waitForCrowd {
-		c.crowdTime += elapsed
+		c.crowdTime = c.waitTime - c.backlogTime // The report of a crowd comes late, and explains the wait before it too.
 	}
 }
 

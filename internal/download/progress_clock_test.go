@@ -30,3 +30,12 @@ func TestProgressClockExpiresByWaitCause(t *testing.T) {
 		}
 	}
 }
+
+func TestLateReportOfACrowdRestoresTheWholeTimeout(t *testing.T) {
+	clock := progressClock{timeout: DefaultTimeout}
+	clock.addTime(25*time.Second, waitForSources)
+	clock.addTime(tickInterval, waitForCrowd)
+	if remainingTime := clock.getRemainingTime(); remainingTime != DefaultTimeout {
+		t.Errorf("%v remain, expected %v", remainingTime, DefaultTimeout)
+	}
+}

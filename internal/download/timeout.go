@@ -79,7 +79,7 @@ func (x *exchange) checkForCrowd(now time.Time) {
 	if s.isServingCrowd() && now.Sub(x.progressAt) > timeout/2 {
 		x.progressAt = now.Add(-timeout / 2) // It never reaches getTimeout, and may still be hedged.
 	}
-	isLongWait := f.clock.getRemainingTime() < timeout*2/3 || f.clock.waitTime > timeout
+	isLongWait := f.clock.getRemainingTime() < timeout*2/3 || f.clock.waitTime > timeout*2/3
 	isAsking := func(other *exchange) bool { return other.source == s && other.size == UnknownSize }
 	if isLongWait && now.Sub(s.path.reportedAt) > timeout/3 && !f.hasExchange(isAsking) {
 		f.openExchange(now, s, wire.Get{Providers: true})
