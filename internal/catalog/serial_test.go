@@ -73,9 +73,10 @@ func (m *contentModel) runOperation(a archive, client catalog.Client, name strin
 	}
 	_, err = client.Update(a.t.Context(), a.Publisher, name, func(base catalog.Entry) (catalog.Revision, error) {
 		ids := m.getIDs(base.CID)
-		if !slices.Contains(ids, id) {
-			ids = append(slices.Clone(ids), id)
+		if slices.Contains(ids, id) {
+			a.t.Errorf("%s: update %d is applied again to edition %d, which consists of %v", name, id, base.Edition, ids)
 		}
+		ids = append(slices.Clone(ids), id)
 		return catalog.Revision{CID: m.addContent(ids), Save: func() error { return nil }}, nil
 	})
 	return err
