@@ -58,6 +58,12 @@ func (s *statement) encodeChunk() []byte {
 	return parity.AppendAddressTrailer(padded, s.getAddress())
 }
 
+// HasEntryFormat reports whether data can be the chunk of an entry. It verifies no signature.
+func HasEntryFormat(data []byte) bool {
+	s, err := parseSigned(data)
+	return err == nil && s.isEntry() && isEntrySize(len(data))
+}
+
 // decodeChunk also requires the chunk to be at its entry's address. The result does not alias data.
 func (v verifier) decodeChunk(key chunk.Key, data []byte) (statement, error) {
 	s, err := parseSigned(data)

@@ -8,8 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/chunk"
 	"github.com/lumen-archive/lumen/internal/files"
+	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/parity"
 	"github.com/lumen-archive/lumen/internal/takedown"
 )
 
@@ -73,7 +76,9 @@ func (c *Client) hashPackedFiles(ctx context.Context, plan *TakedownPlan) (hashe
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, part := range run {
-				hashed = append(hashed, takedown.NewRange(chunk.Sum(data[:part.FileSize]), 0, int(part.FileSize)))
+				if content := data[:part.FileSize]; !isMetadataChunk(content) {
+					hashed = append(hashed, takedown.NewRange(chunk.Sum(content), 0, len(content)))
+				}
 				data = data[part.FileSize:]
 			}
 			return nil
@@ -84,6 +89,13 @@ func (c *Client) hashPackedFiles(ctx context.Context, plan *TakedownPlan) (hashe
 	plan.HashedCount = len(hashed) + inheritedCount
 	plan.UnhashedCount -= plan.HashedCount
 	return append(hashed, inherited[:min(len(inherited), maxHashCount-len(hashed))]...)
+}
+
+// isMetadataChunk reports whether content has the format of a manifest, a parity list or the chunk of a catalog entry.
+// Its hash could then block that chunk of another tree, which FindAffectedEntries would not report.
+func isMetadataChunk(content []byte) bool {
+	_, err := manifest.Decode(content)
+	return err == nil || parity.HasListHeader(content) || catalog.HasEntryFormat(content)
 }
 
 // findInheritedHashes returns the content hashes that takedowns of paths below plan.Path have for blockedFiles, which no holder

@@ -11,7 +11,9 @@ import (
 
 	"github.com/lumen-archive/lumen"
 	"github.com/lumen-archive/lumen/internal/backend/archivetest"
+	"github.com/lumen-archive/lumen/internal/catalog"
 	"github.com/lumen-archive/lumen/internal/manifest"
+	"github.com/lumen-archive/lumen/internal/parity"
 )
 
 // writeCopies returns a directory with a new file, and with each named file of the archive as "copy of NAME".
@@ -123,4 +125,38 @@ func TestTakedownOfADirectoryInheritsTheHashesOfItsBlockedFiles(t *testing.T) {
 			})
 		})
 	}
+}
+
+// F900: the hash of such a file is the key of a chunk that the other tree needs.
+func TestTakedownDoesNotHashCopiesOfAnotherTreesMetadata(t *testing.T) {
+	archivetest.RunWithoutRebuild(t, 6, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
+		client, directory := a.NewClient(), writeCopies(a)
+		head := must(a.Nodes[0].ReadCatalogHead(t.Context(), catalog.HeadRequest{Publisher: "test", Name: "site"}))
+		list := must(a.Nodes[0].FindParityLists(t.Context(), parity.Query{Manifest: a.CID.Key}))[0]
+		for name, data := range map[string][]byte{
+			"root": a.Nodes[0].Fetch(a.CID.Key).Data, "list": a.Nodes[0].Fetch(list.Key).Data, "entry": must(catalog.EncodeChunk(head.Statement)),
+		} {
+			must(0, os.WriteFile(filepath.Join(directory, name), data, 0o644))
+		}
+		copies := must(client.PutPath(t.Context(), directory, lumen.PutOptions{Publisher: a.Publisher, AllowOwnerOnly: true}))
+		plan := must(client.PlanTakedown(t.Context(), copies.CID, ""))
+		if plan.HashedCount != 1 || plan.UnhashedCount != 3 {
+			t.Errorf("HashedCount is %d and UnhashedCount %d, expected 1 and 3", plan.HashedCount, plan.UnhashedCount)
+		}
+		must(0, client.TakeDown(t.Context(), plan, a.Moderator))
+		a.RequireBlocked(a.NewClient())
+	})
+}
+
+// F900: a file that is alone in its pack has that chunk as its range.
+func TestPreviewReportsATreeWhoseRootManifestIsACoveredFile(t *testing.T) {
+	archivetest.Run(t, 5, map[string]int{"a": 10, "b": 10}, func(t *testing.T, a *archivetest.Archive) {
+		client, directory := a.NewClient(), t.TempDir()
+		must(0, os.WriteFile(filepath.Join(directory, "root"), a.Nodes[0].Fetch(a.CID.Key).Data, 0o644))
+		copies := must(client.PutPath(t.Context(), directory, lumen.PutOptions{Publisher: a.Publisher, AllowOwnerOnly: true}))
+		impact := must(client.FindAffectedEntries(t.Context(), must(client.PlanTakedown(t.Context(), copies.CID, ""))))
+		if impact.SharingCount != 1 || impact.Sharing[0].FileCount != 2 {
+			t.Errorf("the preview has %+v, expected both files of %s", impact.Sharing, a.CID)
+		}
+	})
 }

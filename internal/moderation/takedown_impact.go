@@ -167,7 +167,7 @@ func (c *Client) compareEntry(ctx context.Context, entry catalog.Entry, plan *Ta
 	if err != nil {
 		return affected, err
 	}
-	isShared := false
+	isShared, isRootCovered := false, plan.ranges.Overlaps(entry.CID.Key, 0, chunk.MaxSize)
 	for part, err := range c.Resolver.WalkRanges(ctx, root) {
 		if err != nil {
 			return affected, err
@@ -184,7 +184,7 @@ func (c *Client) compareEntry(ctx context.Context, entry catalog.Entry, plan *Ta
 		switch {
 		case !part.IsLast:
 			continue
-		case isShared:
+		case isShared || isRootCovered:
 			affected.addFile(part.Path)
 		case plan.signatures[getSignature(part)]:
 			affected.LikelyCopies.addFile(part.Path)
