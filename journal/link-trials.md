@@ -42,6 +42,7 @@ Without bounds, trials broke the send ratio. `go test ./internal/download -run A
 | 41740094 | 1.250 | 1 | 1.51 | 1.31 |
 | Trials on any path, for 5% of the demand | 1.267 | 7 | 2.10 | 1.41 |
 | Only if the rate times the latency is below a trial, and a direct one only after some source has been fast | 1.257 | 3 | 1.61 | 1.34 |
+| The final build, c065e3ca | 1.253 | 2 | 1.53 | 1.33 |
 
 At 600 ms a policer saves up more than a trial while the request is under way. It passed the trial, and then dropped a whole window.
 The budget now also counts only the remaining demand, so there is no trial for the last 1.2 MB.

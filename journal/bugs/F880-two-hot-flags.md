@@ -6,3 +6,4 @@
 - **How it was found.** We blamed the copies, but the crowd sent as much or more without any. Counting the bytes of each request by its outcome showed hedges in fetches that should have been hot.
 - **Fix.** One flag. That crowd sends 1.38.
 - **Test.** `TestHotFlagOfAnyAnswerReachesSchedulerAndLocator`.
+- **On 1,000 nodes.** `flash-crowd` at seeds 1 to 3 had a slowdown p99 of 1.23, 1.18 and 1.18, against 1.77 (with CPU steal), 1.17 and 1.16 before, and a send ratio of 1.22 to 1.23 against 1.22 to 1.24.

@@ -73,3 +73,21 @@ Two further attempts ran on 4 cores, where the unchanged build sent 1.503 and 1.
 | A probe to overloaded peers is hedged after 4 s instead of 2 | 1.490 and 1.507 |
 
 Still open: [full-holders.md](../full-holders.md) has later figures.
+
+## The bytes of a crowd, by packet type
+
+In virtual time at c065e3ca and its parents, as shares of the delivered bytes, with 12 nodes of 20 Mbit/s and 3% loss:
+
+| New readers | Ratio | First sends of bodies | Retransmitted bodies | Initiations | The rest |
+|---|---|---|---|---|---|
+| 200 of 64 KiB in 1 s, before [F880](F880-two-hot-flags.md) | 1.57 | 1.27 | 0.04 | 0.13 | 0.13 |
+| The same after it | 1.38 | 1.10 | 0.04 | 0.12 | 0.12 |
+| 50 of 64 KiB in 0.5 s, who all ask one holder first | 1.49 | 1.21 | 0.03 | 0.12 | 0.13 |
+| 200 of 8 KiB in 1 s | 2.01 | 1.16 | 0.05 | 0.48 | 0.32 |
+| 50 of 64 KiB, just after the uplinks fall to 1 Mbit/s | 3.89 | 1.91 | 1.19 | 0.30 | 0.49 |
+
+After such a fall, each holder sends ten times its link's rate for 1.2 s, and readers later hedge the ranges that wait. Pacing at 1.5 times the delivered rate while
+a collapse is only suspected gave 3.3 to 3.7, against 4.0 to 4.1. We did not keep it: that is far from the limit, and would slow a holder after each short outage.
+
+`overload` depends more on the host's load than on the build. On shared cores, 41740094 sent 1.35 to 1.57 in 6 runs, and c065e3ca 1.45 to 1.54 in 10.
+Side by side, the two sent 1.35, 1.41 and 1.39 against 1.51, 1.45 and 1.45, and then 1.47 and 1.57 against 1.47 and 1.53. `repair` sent 1.39 at 41740094.
