@@ -43,7 +43,14 @@ With real processes on 1,000 nodes, `peak-gigabit` alternately at seeds 1 to 3, 
 | 41740094 | 33, 33, 17 | 2.17, 1.88, 1.71 | 3.88, 2.09, 1.93 |
 | With the changes | 16, 27, 15 | 1.73, 1.93, 1.79 | 1.91, 2.42, 1.96 |
 
-So fewer downloads are slow, and the p99 has not measurably moved.
+`peak-gigabit-failure` in the same way, with 549 downloads. The second build also has other changes of that day. The hypervisor withheld 78 CPU-seconds from the first at seed 1.
+
+| Build | Above 2 | Mean | p99; of all | Send ratio |
+|---|---|---|---|---|
+| 41740094 | 7, 1, 25 | 1.40, 1.37, 1.54 | 3.14, 1.99, 2.55; 2.55 | 1.26, 1.22, 1.26 |
+| 14fa5c96 | 2, 4, 14 | 1.33, 1.35, 1.52 | 2.11, 2.44, 2.69; 2.57 | 1.26, 1.23, 1.24 |
+
+So fewer downloads are slow, and neither p99 has measurably moved.
 
 The `AnyLink` sweep has a mean send ratio of 1.25 before and after, and the same one link above 1.5. Its mean slowdown was 1.31 and 1.34. The difference lay in 18 links whose runs vary by a
 factor of 3, and ten repeats of those gave 2.79 and 2.86, with a standard error of 0.14.
