@@ -49,3 +49,8 @@ The budget now also counts only the remaining demand, so there is no trial for t
 
 One run of the sweep cannot rank builds. One build sends 1.17 to 1.47 on one link, and has a slowdown of 2 or of 7 on another. We suspected three other changes in turn, by mistake.
 With 14 runs each of three links with long bursts, trials add 0.035 on one (1.33 to 1.365), and nothing measurable on the others. Of those 42 runs, 4 exceeded 1.5 without the changes, and 6 with them.
+
+## The tail of a relayed read
+
+About 70 runs of each case of `TestRelayedHolderServesBesideSlowOrLossyOnes`, with 7 reads each, all passed. The worst medians were 4.2 s at 128 kbit/s, 3.6 s at 512 kbit/s, 2.6 s with loss and 2.4 s behind policers.
+At 128 kbit/s, 51 of 504 reads took over 5 s, 37 over 6 s, and two 36 and 38 s. Their cause has not been traced. If those reads are independent, the test's median exceeds 5 s in about 1 run of 350.
