@@ -32,7 +32,8 @@ func TestSlowOrLossyHoldersAreNoWorseThanStoppedOnes(t *testing.T) {
 
 // The degraded holders alone need 12 s or more. A reader that has to find out that they have stopped needs 2.2 s.
 func TestRelayedHolderServesBesideSlowOrLossyOnes(t *testing.T) {
-	const maxDuration = 5 * time.Second
+	// A tenth of the reads at 128 kbit/s exceed maxDuration, so the median needs more samples than readCount.
+	const maxDuration, sampleCount = 5 * time.Second, 15
 	uplinks := maps.Clone(degradedUplinks)
 	uplinks["512 kbit"] = netem.Direction{Rate: 512e3}
 	for name, uplink := range uplinks {
@@ -40,9 +41,9 @@ func TestRelayedHolderServesBesideSlowOrLossyOnes(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
 				cluster, data, degraded := saveWithOneHealthyHolder(t, 14, 4)
 				setUplinks(t, degraded, uplink)
-				durations := timeReads(t, cluster, data)
+				durations := timeReads(t, cluster, data, sampleCount)
 				t.Log(durations)
-				if durations[readCount/2] > maxDuration {
+				if durations[sampleCount/2] > maxDuration {
 					t.Errorf("expected a median of at most %v", maxDuration)
 				}
 			})
@@ -103,9 +104,9 @@ func setUploadRates(t *testing.T, cluster *nodetest.Cluster, holders []*nodetest
 	time.Sleep(30 * time.Second)
 }
 
-// timeReads returns the sorted durations of readCount reads of data, each by a new reader.
-func timeReads(t *testing.T, cluster *nodetest.Cluster, data []byte) (durations []time.Duration) {
-	for range readCount {
+// timeReads returns the sorted durations of count reads of data, each by a new reader.
+func timeReads(t *testing.T, cluster *nodetest.Cluster, data []byte, count int) (durations []time.Duration) {
+	for range count {
 		time.Sleep(3 * time.Second)
 		reader := cluster.AddClient(nodetest.Options{NAT: netem.NATStrict, Link: newLink(20e6, 100e6)})
 		durations = append(durations, fetchFile(t, reader, [][]byte{data}))
@@ -115,11 +116,11 @@ func timeReads(t *testing.T, cluster *nodetest.Cluster, data []byte) (durations 
 
 // compareWithStoppedHolders times new readers of data before and after it cuts the degraded holders off.
 func compareWithStoppedHolders(t *testing.T, cluster *nodetest.Cluster, data []byte, degraded []*nodetest.Member) {
-	slow := timeReads(t, cluster, data)
+	slow := timeReads(t, cluster, data, readCount)
 	for _, holder := range degraded {
 		holder.SetCutOff(true)
 	}
-	stopped := timeReads(t, cluster, data)
+	stopped := timeReads(t, cluster, data, readCount)
 	t.Logf("slow %v, stopped %v", slow, stopped)
 	if slow[readCount/2] > stopped[readCount/2]+maxExtraTime {
 		t.Errorf("expected medians that differ by at most %v", maxExtraTime)
@@ -129,7 +130,7 @@ func compareWithStoppedHolders(t *testing.T, cluster *nodetest.Cluster, data []b
 // checkRelayedReadTime compares the median read with the known time of a relayed holder that serves data alone.
 func checkRelayedReadTime(t *testing.T, cluster *nodetest.Cluster, data []byte) error {
 	const maxDuration = 1300*time.Millisecond + maxExtraTime
-	if durations := timeReads(t, cluster, data); durations[readCount/2] > maxDuration {
+	if durations := timeReads(t, cluster, data, readCount); durations[readCount/2] > maxDuration {
 		return fmt.Errorf("the reads took %v, expected a median of at most %v", durations, maxDuration)
 	}
 	return nil
