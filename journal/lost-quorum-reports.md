@@ -65,7 +65,7 @@ so all checks go to that.
 In each of the new runs, all nodes were healthy 2 minutes after the end. With reports to 10 peers instead of 3, the last row was 234 and 399 for the first two sizes.
 
 The simulator's one shard hid a burst. On 400 real nodes in virtual time, a fifth was cut off for 67 s. The shards then recovered one after the other, and each sent its own alerts: 3,291 calls a second over the
-busiest 16 s, against 595 before. A node now sends the alerts of all shards together, at most every 8 s, which gives 569. The new design has not run on a large network.
+busiest 16 s, against 595 before. A node now sends the alerts of all shards together, at most every 8 s, which gives 569. Among [25,000 nodes](target-drill.md#the-second-run) it bounded the voters' load, but its alerts did not settle (F908).
 
 **Costs.** While conditions change, every node makes up to 10 calls in 8 s, to random peers. A dishonest node can cause that too, and make the network report a false problem until the next check.
 So a relayed problem does not count where a lost quorum makes a node trust another list. A node of a large network whose own link is broken no longer finds that out by a check of the voters.

@@ -63,3 +63,40 @@ All 14 refused uploads were on machines that were cut off.
 
 The first run broke its own condition, with 82% in the return and the fast readers on a third of the machines, so it cannot say whether the timeouts are the product's. Nor can one machine show whether the changes work:
 distributors have never run as real processes, since they need 8,192 nodes, and the calls to voters grew with the network. The second run has the same size. It starts 10 more machines, and leaves out those that are slowest while all run a busy loop.
+
+## The second run
+
+d0b6b289, with those changes and several to the scheduler, so no gain below belongs to one change alone. No wrong byte, false not-found or missing receipt; **128** `lost_after_ack` and one unanswered request.
+
+| Phase (seconds) | Machines busy | Real round trip p50 / p99, ms | Slowdown p50 / p99 | Of 50 Mbit/s | Of 1,000 Mbit/s | Timeouts |
+|---|---|---|---|---|---|---|
+| `peak` (60:100) | 53% | 5.5 / 467 | 1.18 / 8.3 | 1.05 / 3.06 | 1.36 / 10.6 | 35 of 6,127 |
+| The failure (130:190) | 53% | 4.2 / 451 | 1.23 / 13.1 | 1.06 / 3.01 | 1.53 / 19.4 | 43 of 7,253 |
+| The return (200:230) | **70%** | 10.5 / 639 | 1.46 / 15.6 | 1.08 / 3.22 | 2.05 / 22.2 | 20 of 4,355 |
+
+**Leaving out slow machines failed.** This run recorded the CPU time that the hypervisor withheld: 9% on the median machine, and **55%** on one that had withheld none in the busy loop. That machine had 124 of the 130
+downloads that timed out. Three were on a machine that lost 33%, and three on cut-off machines just after their return, at 93 to 95% busy. All were ended by the testbed's deadline. The two runs thus agree that a reader times out
+only on a saturated machine, but neither is a run without violations.
+
+| Readers on machines under 60% busy | Machines | Downloads; timeouts | Slowdown p50 / p99 | Of 50 Mbit/s | 300 | 1,000 |
+|---|---|---|---|---|---|---|
+| `peak` | 132 | 4,495; 0 | 1.14 / 2.51 | 1.04 / 1.22 | 1.09 / 1.51 | 1.30 / 3.02 |
+| The failure | 109 | 5,470; 0 | 1.19 / 7.2 | 1.05 / 1.40 | 1.13 / 4.3 | 1.47 / 9.4 |
+| The return | 49 | 1,198; 0 | 1.23 / 2.85 | 1.05 / 1.20 | 1.16 / 2.11 | 1.57 / 3.03 |
+
+Their holders are on all machines, so the first row still has the real network's delays in it. The second row does not follow from those, which were no worse than in `peak`.
+
+| Earlier fault | Now |
+|---|---|
+| The cost of the return | The storage nodes went from 291 to 466 cores, against 319 to 613. Verifying peer records took 11% of 3 machines' profiles, against 17% |
+| F905 | The busiest node took 110 requests a second during the failure, as before it, against 440 |
+| F906 | **Not cured:** 16 uploads of the setup took 121 to 224 s, 13 of them on machines that lost under 20% of their time. The faults that the test found were not the cause, or not the only one (F907) |
+
+| Open | Evidence |
+|---|---|
+| F907: rare slow uploads in a burst | Above. The setup stores 79 GB at once, and half of the machines need 61 s for their share |
+| F908: alerts that do not settle | From 100 s on, before the failure, calls about voters were 11,000 to 40,000 a second in the network, about one for each node, against 4,000. They stayed there until the end. We guess that the starved machine's nodes kept finding lost quorums |
+| F909: the tail after a mass failure | The second row above. Lookups had a p99 of 2.8 s, against 0.66 s before. We had blamed F905 for that, wrongly. Uploads had 38% of the uplink, against 59% |
+| One call to a voter was unanswered for 10 s | In both runs, during the failure. This time the voter's machine was not cut off. Not traced |
+
+The 9 refused uploads were on cut-off machines.
