@@ -136,6 +136,22 @@ A canceled read-ahead read `filestest.Store.BeforeFetch` while a test assigned i
 `TestRepairOutrunsTheLossOfOneDiskEverySecond` expects the loss of a chunk (K5), and failed whenever repair won the race: in 2 of about 500 subtests,
 one of them at 41740094. One surviving chunk does not show that K5 is fixed. The test now repeats the same faults for up to 4 chunks, and reports a fix only if all survive.
 
+## Peers pushed the takedowns that a new node was pulling
+
+`TestNewNodeCopiesALargeSetUnlessItsQuotaIsSmall` allows 12.6 MB for a set of 8.5 MB, and once saw 15.1 MB. The first guess was two concurrent
+pulls, but a trace showed one. A peer had pinged the new node during the copy, seen another digest, and pushed all that the node still lacked.
+Only a remainder above 8 MiB was exempt. The copy takes 1.6 s, so this was rare. At 4 Mbit/s it was usual, which `TestPeersDoNotPushTheSetThatANewNodeIsPulling` now tests.
+
+An answer now says whether its sender is pulling, and such a node is pushed nothing while it lacks more than one page. Only `Publish` still pushes, since it needs the confirmation.
+
+| New node's link | Runs over the limit, before | Most bytes | Runs over the limit, after | Most bytes |
+|---|---|---|---|---|
+| The tests' default | 4 of 202 | 14.5 MB | 0 of 200 | 9.3 MB |
+| 4 Mbit/s | 18 of 21 | 29.9 MB | 0 of 40 | 9.3 MB |
+
+A limit of one page for every push needs no new field, and was rejected without a measurement: each ping would still duplicate a page.
+Pushing no backlog at all would leave statements on a node that its peers do not ping.
+
 ## Second opinions on changed tests
 
 Each is by a model that did not write the change.

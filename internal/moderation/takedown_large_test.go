@@ -129,6 +129,21 @@ func TestNewNodeCopiesALargeSetUnlessItsQuotaIsSmall(t *testing.T) {
 	})
 }
 
+// The copy lasts about 20 s, so peers ping the new node while it has a part of the set.
+func TestPeersDoNotPushTheSetThatANewNodeIsPulling(t *testing.T) {
+	archivetest.Run(t, 5, map[string]int{"a": 10}, func(t *testing.T, a *archivetest.Archive) {
+		publishLargeSet(a, takedown.MaxWholeSize)
+		joiner := a.AddNode(nodetest.Options{Link: netem.NewLink(4e6, 4e6, 20*time.Millisecond, 0)})
+		time.Sleep(time.Minute)
+		if actual, expected := joiner.GetTakedownDigest(), a.Nodes[0].GetTakedownDigest(); actual != expected {
+			t.Errorf("a new node has the digest %x, expected %x", actual, expected)
+		}
+		if byteCount := joiner.GetStatus().Transport.ReceivedBytes; byteCount > takedown.MaxWholeSize*3/2 {
+			t.Errorf("a new node received %d bytes, expected about %d", byteCount, takedown.MaxWholeSize)
+		}
+	})
+}
+
 func TestTakedownInALargeSetKeepsTheParityOfOtherFiles(t *testing.T) {
 	archivetest.RunWithoutRebuild(t, 7, archivetest.GroupSizes, func(t *testing.T, a *archivetest.Archive) {
 		publishLargeSet(a, lookupSetSize)

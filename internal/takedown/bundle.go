@@ -30,6 +30,8 @@ type bundle struct {
 	// Digest and RevocationDigest are those of the sender's pong.
 	Digest           uint64 `cbor:"9,keyasint,omitempty"`
 	RevocationDigest uint64 `cbor:"10,keyasint,omitempty"`
+	// IsPulling, in an answer, means that the sender is receiving statements, so a push would probably duplicate them.
+	IsPulling bool `cbor:"11,keyasint,omitempty"`
 }
 
 const (

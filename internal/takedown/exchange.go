@@ -39,14 +39,25 @@ type exchange struct {
 	isWhole bool
 	// absent has IDs that the peer lacks.
 	absent []Hash
+	// needsConfirmation makes the exchange push absent even if isPeerPulling, which is from the peer's last answer.
+	needsConfirmation, isPeerPulling bool
 }
 
 func (s *Service) newExchange(peer wire.Contact, local *storage, merge func([]Signed) error) *exchange {
 	return &exchange{service: s, peer: peer, local: local, merge: merge, deadline: time.Now().Add(exchangeTimeout)}
 }
 
-// exchangeStatements reconciles the node's whole set with that of peer.
+// exchangeStatements reconciles the node's whole set with that of peer, but pushes no backlog to a peer that is pulling.
 func (s *Service) exchangeStatements(ctx context.Context, peer wire.Contact) (hasPeerAll bool, err error) {
+	return s.reconcileSet(ctx, peer, false)
+}
+
+// confirmStatements is exchangeStatements for Publish, which needs peer to save the statements now.
+func (s *Service) confirmStatements(ctx context.Context, peer wire.Contact) (hasPeerAll bool, err error) {
+	return s.reconcileSet(ctx, peer, true)
+}
+
+func (s *Service) reconcileSet(ctx context.Context, peer wire.Contact, needsConfirmation bool) (hasPeerAll bool, err error) {
 	x := s.newExchange(peer, s.storage, func(statements []Signed) error {
 		err := s.mergeStatements(statements)
 		if s.set.getUnsealedSize() > MaxWholeSize/2 {
@@ -54,6 +65,7 @@ func (s *Service) exchangeStatements(ctx context.Context, peer wire.Contact) (ha
 		}
 		return err
 	})
+	x.needsConfirmation = needsConfirmation
 	err = x.pullRange(ctx, selector{})
 	if errors.Is(err, transport.ErrUnadvertised) && s.getSummary().size <= MaxWholeSize {
 		x.isWhole = true
@@ -142,7 +154,7 @@ func (x *exchange) listAbsent(ids []Hash, answer bundle) []Hash {
 	})
 }
 
-// pushAbsent ends at the first page of which the peer saves nothing.
+// pushAbsent ends at the first page of which the peer saves nothing, or when more than a page remains for a peer that is pulling.
 func (x *exchange) pushAbsent(ctx context.Context) (hasPeerAll bool, _ error) {
 	absentSize := 0
 	for _, id := range x.absent {
@@ -154,6 +166,9 @@ func (x *exchange) pushAbsent(ctx context.Context) (hasPeerAll bool, _ error) {
 	}
 	for hasPeerAll = true; len(x.absent) > 0; {
 		pushed := x.takeAbsentPage()
+		if len(x.absent) > 0 && x.isPeerPulling && !x.needsConfirmation {
+			return false, nil
+		}
 		statements, err := pushed.readStatements(x.local)
 		if err != nil {
 			return false, err
@@ -199,6 +214,7 @@ func (x *exchange) call(ctx context.Context, request bundle) (bundle, error) {
 	if err != nil {
 		return bundle{}, err
 	}
+	x.isPeerPulling = answer.IsPulling
 	return answer, ignoreRevoked(x.merge(answer.Statements))
 }
 

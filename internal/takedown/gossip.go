@@ -240,7 +240,7 @@ func (s *Service) pullStatements(ctx context.Context, peer differingPeer) {
 		case s.cappedPullSlot <- struct{}{}:
 			defer func() { <-s.cappedPullSlot }()
 		case <-time.After(cappedPullHedgeDelay):
-			if s.usesLookups() && errors.Is(s.explainDelay(ctx), ErrArriving) {
+			if s.usesLookups() && s.isPulling() {
 				return
 			}
 		case <-ctx.Done():

@@ -51,6 +51,7 @@ func (s *Service) handleQuery(request *rpc.Request, header *wire.TakedownQuery) 
 		current := s.getSummary()
 		answer.Digest = current.digest
 		answer.RevocationDigest = current.revocations.Digest()
+		answer.IsPulling = s.isPulling()
 		return answer, nil
 	})
 }

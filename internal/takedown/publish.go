@@ -51,7 +51,7 @@ func (s *Service) Publish(ctx context.Context, subject Hash, statements ...Signe
 			return Active{}, err
 		}
 	}
-	local, exchangeWith := s.storage, exchangeFunc(s.exchangeStatements)
+	local, exchangeWith := s.storage, exchangeFunc(s.confirmStatements)
 	if setSize > MaxWholeSize || s.usesLookups() {
 		defer s.lookups.forgetAll()
 		if local, exchangeWith, err = s.prepareSubjectExchange(subject, statements); err != nil {
@@ -91,6 +91,7 @@ func (s *Service) prepareSubjectExchange(subject Hash, statements []Signed) (*st
 	merge := func(received []Signed) error { return local.set.merge(received, s.certificates) }
 	return local, func(ctx context.Context, peer wire.Contact) (bool, error) {
 		x := s.newExchange(peer, local, merge)
+		x.needsConfirmation = true
 		if err := x.pullSelection(ctx, selector{Subject: &subject}); err != nil {
 			return false, err
 		}

@@ -267,9 +267,15 @@ func (s *Service) GetBlocked(ctx context.Context, keys ...chunk.Key) (Ranges, er
 	return blocked, nil
 }
 
+// isPulling reports whether statements have arrived recently, or their transfer waits for the download cap.
+func (s *Service) isPulling() bool {
+	progressTime := s.progressTime.Load()
+	return s.cappedCount.Load() > 0 || progressTime != nil && time.Since(*progressTime) < 2*statementTimeout
+}
+
 // explainDelay returns the error of a reader that lacks statements.
 func (s *Service) explainDelay(ctx context.Context) error {
-	if progressTime := s.progressTime.Load(); s.cappedCount.Load() > 0 || progressTime != nil && time.Since(*progressTime) < 2*statementTimeout {
+	if s.isPulling() {
 		return cmp.Or(context.Cause(ctx), ErrArriving)
 	}
 	if s.hasOutdatedPeer.Load() && !s.isBehind.Load() {
