@@ -261,6 +261,8 @@ Both send 1.13 bytes for each one delivered. go-libp2p was compared only [with t
 | 1 GB uploads saved after such a loss | 10 of 10 | 90% |
 | [Speed of `repair`](repair-speed.md) over the first release's, with 6 GB; with 3 GB | 6.4, 5.1, 5.0; 5.8, **4.9**, 6.6 | 5 |
 | Change of p99 in `peak-repair`, of about 250 downloads | 0.00, −0.04, +0.02; **+0.21** on a host that was 91% busy | 0.05 |
+| [Publishing a name; resolving one](catalog.md), p50 on 60 idle nodes (virtual) | **0.94**; 0.12 s | 0.8; 0.3 s |
+| Listing 600,000 entries from 5 nodes on a busy machine; its memory | **43,000 to 78,000** a second; 107 MB | 100,000; bounded |
 
 ## One node
 
