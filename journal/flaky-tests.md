@@ -166,3 +166,8 @@ Each is by a model that did not write the change.
 ## A crash under the race detector
 
 See [K62](bugs/K62-race-detector-crash.md).
+
+## A drain that dropped an optional replica
+
+`TestDrainKeepsTheLastServedReplicaUntilItIsDenylisted` ended with 6 replicas instead of 7 in a few percent of its runs. In each traced failure the draining node knew all 7 holders, but had
+not yet probed one or two. Its goal counted only those that had answered. It now counts the unprobed ones too. The 5 required replicas were never affected, and the test is unchanged.

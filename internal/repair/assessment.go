@@ -19,8 +19,8 @@ import (
 type assessment struct {
 	states    []HolderState
 	reachable []wire.Contact
-	// hasUnprobedHolder means that reachable may be incomplete.
-	hasUnprobedHolder bool
+	// unprobedCount holders may be missing from reachable.
+	unprobedCount int
 
 	keys []identity.PublicKey
 	tags []provider.HolderTag
@@ -71,11 +71,13 @@ func (r *assessor) findHolderState(tag provider.HolderTag) (placement.Holder, Ho
 func (r *assessor) assessHolders(a *assessment, tags []provider.HolderTag) {
 	a.states = a.states[:0]
 	a.reachable = a.reachable[:0]
-	a.hasUnprobedHolder = false
+	a.unprobedCount = 0
 	for _, tag := range tags {
 		holder, state := r.findHolderState(tag)
 		a.states = append(a.states, state)
-		a.hasUnprobedHolder = a.hasUnprobedHolder || holder.State == placement.Unknown
+		if holder.State == placement.Unknown {
+			a.unprobedCount++
+		}
 		if holder.State == placement.Verified {
 			a.reachable = append(a.reachable, holder.Contact)
 		}
@@ -114,7 +116,7 @@ func (r *assessor) canAddOptionalReplicas(a *assessment, livePeerCount int) bool
 			listedHolderCount++
 		}
 	}
-	return !a.hasUnprobedHolder && livePeerCount > listedHolderCount
+	return a.unprobedCount == 0 && livePeerCount > listedHolderCount
 }
 
 // isOverdue reports whether a stored chunk lacks some of its 5 replicas even if the holders of a mass loss return.

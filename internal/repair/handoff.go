@@ -121,7 +121,7 @@ func (d *drainer) runHandoffPass(ctx context.Context, targetBytes int64) *handof
 func (r *assessor) getHandoffGoal(key chunk.Key) placement.Goal {
 	var current assessment
 	r.assessStoredChunk(&current, key)
-	return placement.Goal{Count: max(min(len(current.reachable), r.getReplicaCount(key)), placement.ReplicaCount)}
+	return placement.Goal{Count: max(min(len(current.reachable)+current.unprobedCount, r.getReplicaCount(key)), placement.ReplicaCount)}
 }
 
 // handoffSender replaces one replica of this node with replicas on others.

@@ -137,7 +137,7 @@ func (m *monitor) scanStoredChunks(worsened holderSet) {
 		if !m.assessor.assessStoredChunk(&m.assessment, key) {
 			return
 		}
-		if position := keyspace.GetPosition(key); m.assessment.hasUnprobedHolder && len(m.unprobed) < maxChangedPositions {
+		if position := keyspace.GetPosition(key); m.assessment.unprobedCount > 0 && len(m.unprobed) < maxChangedPositions {
 			if _, isChanged := slices.BinarySearch(changed, position); isChanged {
 				m.unprobed = append(m.unprobed, position)
 			}
